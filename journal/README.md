@@ -120,6 +120,7 @@ a MooseFS file server on one machine.
 - [Pinned sheets](pinned-sheets.md): why "gone means archived" could not be mended, and what took its place.
 - [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples once shared a file.
 - [Reading the inputs in doubt once](inputs-in-doubt.md): hosts that review the same saved work take shares of it.
+- [Whose data a file holds](whose-data.md): one rule for what stays closed, and what a result may say of other patients.
 - [Access in containers, and under NFS 4 ACLs](containers-and-acls.md): inheriting what cannot be read, and refusing what cannot be kept.
 - [Delivering each sample](delivery.md): the output's own steps for a few groups, a fence without a seal, when to read back, and why a folder is written once.
 - [The sample as the unit of saved work](sample-as-the-unit.md): slots, and why a third stage keeps an edit of the sheet from costing the others.

@@ -52,7 +52,7 @@ That also settles tools that write the date: the first run to end counts, so an 
 | Question | Ruling | Why |
 | --- | --- | --- |
 | Under `--reuse` | The text, the variables that it names, the CRAM's checksum, and the sex if it is named | An upgrade of a tool must not cost a cohort's results unasked |
-| Within one job | Also each file that it has used | Otherwise a resume would mix two versions of a script |
+| Within one job | Also each file that it has used, by [the rule of a resume](bugs/commands/each-keeps-outdated-results.md) | Otherwise a resume would mix two versions of a script |
 | What an edit costs | The later stages, and no alignment | The table of uses knew only mappers, whose change discards all work, and last reducers. These uses count as a reducer's |
 | Variables | Not frozen, unlike `stream`'s | A forgotten `module load` would hold for the whole campaign, and `--overwrite` from another login would align everybody again |
 

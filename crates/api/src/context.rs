@@ -442,6 +442,27 @@ impl Context {
         self.await_storage(|| table.note_uses(uses, self.outputs.is_some()))
     }
 
+    /// The `uses` of one result, in a form that can be published with it. That has no name that a listing has shown, and none
+    /// that `is_private`.
+    pub fn footprint(
+        &self,
+        uses: Vec<Use>,
+        is_private: &dyn Fn(&std::ffi::OsStr) -> bool,
+    ) -> anyhow::Result<Vec<u8>> {
+        self.await_storage(|| self.use_table()?.footprint(uses, is_private))
+    }
+
+    /// Holds a [`footprint`](Self::footprint) against storage, by the rule that a resume goes by. It gives the uses as they are
+    /// now, or else how one of them differs.
+    pub fn retrace(&self, footprint: &[u8]) -> anyhow::Result<Result<Vec<Use>, String>> {
+        self.await_storage(|| self.use_table()?.retrace(footprint))
+    }
+
+    fn use_table(&self) -> anyhow::Result<&dyn UseTable> {
+        let table = self.node.uses.get().map(|it| &**it);
+        table.ok_or_else(|| anyhow::anyhow!("the job is not watching"))
+    }
+
     /// Says what a long attempt has found so far. Another host that lacks a mount may win its task, and what this
     /// one finds must still be heard.
     pub fn note_first_looks(&self, uses: Vec<Use>) -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ pub mod temporary_folders;
 
 use std::{
     collections::BTreeMap,
-    ffi::OsString,
+    ffi::{OsStr, OsString},
     fmt, fs,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
@@ -153,6 +153,8 @@ pub enum Change {
 pub trait UseTable: Send + Sync {
     fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()>;
     fn note_first_looks(&self, uses: Vec<Use>) -> Result<()>;
+    fn footprint(&self, uses: Vec<Use>, is_private: &dyn Fn(&OsStr) -> bool) -> Result<Vec<u8>>;
+    fn retrace(&self, footprint: &[u8]) -> Result<Result<Vec<Use>, String>>;
     fn first_listing(&self, folder: &Path) -> Result<Option<temporary_folders::Names>>;
     fn environment(&self) -> Result<Option<Arc<Environment>>>;
 }

@@ -37,6 +37,7 @@ mod dissent;
 mod examiner;
 pub mod finished;
 mod first_listings;
+mod footprint;
 mod guesses;
 mod journal;
 mod large_files;

@@ -23,3 +23,5 @@
 - [A file's name could command the user's terminal](security-15-terminal-escapes.md)
 - [A swap of two names opens a file that the user had closed](swap-of-names-opens-a-closed-file.md)
 - [Other hosts' umask opened patients' files](other-hosts-umask.md)
+- [More shards, a swap of names or a rename opened closed data](new-names-open-closed-data.md)
+- [Releases and delivered folders named other patients](results-name-other-patients.md)

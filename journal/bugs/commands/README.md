@@ -1,5 +1,7 @@
 # `stream`, and what tasks use
 
+- [`--each` kept the results of an old tool, or of an old pattern](each-keeps-outdated-results.md)
+- [A cut gVCF was refused for ever](refused-gvcf-is-never-made-again.md)
 - [A program that is killed to the left of `&&` loses its lines](jobs-02-failure-before-and.md)
 - [An edit to a script left the old output in place](jobs-04-stale-scripts.md)
 - [With no fault, a second attempt truncated a Python task's file](jobs-05-second-attempt-truncates-file.md)

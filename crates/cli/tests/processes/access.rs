@@ -12,7 +12,7 @@ use crate::{
         file_faults::{Calls, Fault},
         machine,
     },
-    last_copy::{SWAP, call, project},
+    last_copy::{CALL, SWAP, call, project},
     pinning::{pin, set_was},
 };
 
@@ -259,7 +259,9 @@ fn a_withdrawn_samples_closed_file_closes_none_of_another_job() {
     site.call("022", "--output out");
     site.sh("chmod 600 out/samples/old.cram; sed -i 's/^P0001,old/P0001,P0001/' c/samples.csv");
     site.call("022", "--output out --overwrite --reuse batch");
-    assert_eq!(site.sh("stat -c '%a %h' given/P0001/P0001.cram"), "644 3\n");
+    assert_eq!(site.sh("stat -c '%a %h' given/P0001/P0001.cram"), "644 2\n");
+    assert_eq!(site.sh("stat -c %a out/samples/P0001.cram"), "600\n");
+    site.sh("./logstep verify out");
 }
 
 #[test]
@@ -446,4 +448,105 @@ with logstep.Job("python", hosts=hosts, port=port, host_index=int(index), thread
     );
     assert_eq!(site.sh("find out given python -printf '%m\\n' | sort -u | xargs"), "640 750\n");
     assert_eq!(site.sh("cat out/samples/P0001/mask/mask"), "0027\n");
+}
+
+/// The files below `folder` that a stranger can read.
+fn open_files(site: &Site, folder: &str) -> String {
+    site.sh(&format!(
+        "for it in $(find {folder} -type f | sort); do
+           setpriv --reuid 61010 --regid 61009 --clear-groups test ! -r $it || echo $it
+         done"
+    ))
+}
+
+#[test]
+fn genotypes_stay_closed_however_they_are_cut_and_in_a_new_format() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    site.call("022", "--output out --shards 2");
+    site.sh("chmod go= out/cohort/00001.vcf.gz");
+    site.call("022", "--output out --overwrite --shards 3 --pgen");
+    let open = open_files(&site, "out");
+    assert!(!open.contains("pgen") && !open.contains(".vcf.gz\n"), "{open}");
+    assert!(open.contains("qc.tsv") && open.contains(".cram"), "{open}");
+
+    let stream = "./logstep stream --input lines --map cat --reduce cat --output parts --overwrite";
+    site.sh(&format!(
+        "seq 200000 >lines; {ANALYST} {stream} --threads 1; chmod go= parts/part-*
+        {ANALYST} {stream} --threads 4; test -e parts/part-00001"
+    ));
+    assert!(!open_files(&site, "parts").contains("part-0"));
+}
+
+#[test]
+fn all_of_a_closed_patients_files_stay_closed_through_any_change_of_names_or_options() {
+    // The first result is large enough to be linked.
+    const EACH: &str = "='head -c 2M /dev/zero >{out}/large; echo {sample} >{out}/{sample}.txt'";
+    let closings = ["chmod -R go= out/samples/A out/samples/A.*", "chmod go= out/samples/A"];
+    let chores = [
+        ("sh sheet A=B B=A C", "B", "x", ""),
+        (SWAP, "B", "x", "--deliver dir"),
+        ("sh sheet D=A B C", "D", "x", "--deliver dir"),
+        ("true", "A", "y", "--serial --deliver dir"),
+        ("sh sheet D=A B C", "D", "y", ""),
+    ];
+    let cases = chores.into_iter().flat_map(|it| closings.map(|closing| (it, closing)));
+    for ((chore, heir, command, options), closing) in cases {
+        let job = project();
+        job.sh(&format!(
+            "set -e; umask 022; {CALL} --output out --each x{EACH}; {closing}; {chore}
+            {CALL} --output out --overwrite --gvcf --each {command}{EACH} {options}; logstep verify out"
+        ));
+        let open = job
+            .sh("find . -name '*.state' -prune -o -type d ! -perm -o=x ! -name . -prune \
+             -o -type f -perm -o=r -print | grep -e out/samples -e dir/");
+        let case = format!("{closing}; {chore}; {options}:\n{open}");
+        assert!(open.contains(&format!("samples/C/{command}/large")), "{case}");
+        for file in [format!("{heir}/{command}/large"), format!("{heir}.g.vcf.gz")] {
+            assert!(!open.contains(&format!("samples/{file}")), "{case}");
+        }
+        assert!(!open.contains(&format!("dir/{heir}/{command}/large")), "{case}");
+    }
+}
+
+/// The files below some `folders` that have a `word` in their names, in their bytes or in what those unpack to.
+fn files_with(job: &Job, word: &str, folders: &str) -> String {
+    job.sh(&format!(
+        r#"find {folders} -type f | while read it; do
+             {{ echo $it; cat $it; gzip -dc <$it; zstd -dc <$it
+                case $it in *.cram) samtools view -h -T ref.fa $it;; esac
+             }} 2>/dev/null | grep -ac {word} | grep -qx 0 || echo $it
+           done"#
+    ))
+}
+
+#[test]
+fn no_delivered_folder_names_another_patient_and_no_release_a_withdrawn_one() {
+    const GONE: &str = "withdrawn-4711";
+    let job = project();
+    job.write(
+        "options",
+        r#"--cram --gvcf --cnv --pgen --shards 2 --keep-alignments
+        --each 'pattern=cat arrays/{sample}.*.txt >{out}/own'
+        --each 'folders=cat trays/*/{sample}.txt >{out}/own'
+        --each 'search=find arrays trays -size +0 -name {sample}"*" >{out}/own'
+        --each 'here=cat {sample}.*.ped >{out}/own'
+        --each 'list=xargs cat <normals | wc -l >{out}/count'"#
+            .replace('\n', ""),
+    );
+    let call = |options: &str| job.sh(&format!(r#"eval "{CALL} $(cat options) {options}""#));
+    job.sh(&format!(
+        "set -e; mv reads/C reads/{GONE}; sh sheet A B {GONE}; mkdir arrays
+        for it in A B {GONE}; do mkdir -p trays/$it; echo 1 | tee arrays/$it.1.txt trays/$it/$it.txt $it.1.ped; done
+        ls arrays/* >normals; echo {GONE} >without"
+    ));
+    call("--output batch --deliver dir");
+    assert!(files_with(&job, GONE, "batch").contains("cohort/00000.vcf.gz"));
+    assert_eq!(files_with(&job, GONE, "dir/A dir/B"), "");
+    job.sh("logstep pin sheet.csv --reuse batch --without without >pinned; mv pinned sheet.csv");
+    call("--output release --reuse batch");
+    call("--output batch --overwrite");
+    assert_eq!(files_with(&job, GONE, "release batch"), "");
 }

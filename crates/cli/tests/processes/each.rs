@@ -1,7 +1,7 @@
 //! `call --each`: a user's command runs once on each sample's CRAM file, and its results appear whole.
 
 use crate::{
-    harness::{Host, Job, Signal, wait_until},
+    harness::{Host, Job, Signal, machine, wait_until},
     last_copy::{CALL, call, project},
 };
 
@@ -308,4 +308,104 @@ fn a_command_without_one_sound_gvcf_fails_its_sample() {
         job.sh("sh sheet A");
         job.run("--gvcf-from n").assert_refused(&["--each n on sample A", words]);
     }
+}
+
+#[test]
+fn a_command_whose_gvcf_was_cut_is_run_again() {
+    let job = with_command(
+        "fb=freebayes -f {reference} --gvcf {cram} >{out}/a.g.vcf; echo {sample} >>ran
+        [ -e go ] || truncate -s -9 {out}/a.g.vcf; touch go",
+    );
+    job.sh("sh sheet A");
+    job.run("--gvcf-from fb").assert_success();
+    assert_eq!(runs(&job), "A A");
+    // Nothing reads it in the first of these jobs.
+    job.sh("rm -r go out out.state");
+    job.run("").assert_success();
+    job.run("--gvcf-from fb --overwrite").assert_success();
+    assert_eq!(runs(&job), "A A");
+}
+
+/// Corrects `tool.sh`, and expects `--overwrite` to run it once on each of A and B.
+#[track_caller]
+fn assert_takes_a_correction(job: &Job, start: &dyn Fn() -> Host) {
+    job.sh("rm ran; echo echo new >tool.sh");
+    start().wait().assert_success();
+    assert_eq!(runs(job), "A B");
+    start().wait().assert_success();
+    assert_eq!(runs(job), "");
+}
+
+#[test]
+fn overwrite_takes_a_corrected_tool_however_the_old_results_have_come() {
+    let cases = [
+        (&["--unwatched", "--overwrite --reuse out"][..], "--overwrite"),
+        (&["--unwatched"], "--overwrite --unwatched"),
+        (&["--serial --deliver batch", "--reuse batch"], "--overwrite"),
+    ];
+    for (before, options) in cases {
+        let job = with_command(CHANCE);
+        job.sh("sh sheet A B");
+        for options in before {
+            job.run(options).assert_success();
+            job.sh("[ -e out.state ] || rm -r out");
+        }
+        assert_takes_a_correction(&job, &|| job.start(options));
+        assert_eq!(job.sh("cat out/samples/*/n/word | xargs"), "new new\n", "{before:?}");
+    }
+}
+
+#[test]
+fn so_it_does_in_a_copy_of_the_project_whose_command_names_the_original_tool() {
+    let job = project();
+    let each =
+        format!("--each 'n=sh {} >{{out}}/word' --output out", job.path("tool.sh").display());
+    job.sh(&format!(
+        "set -e; sh sheet A; echo echo old >tool.sh; {CALL} {each}
+        mkdir copy; cp -a out* ref.* reads sheet.csv tool.sh copy; echo echo new >tool.sh
+        cd copy; {CALL} {each} --overwrite; grep -x new out/samples/A/n/word"
+    ));
+}
+
+#[test]
+fn and_a_program_of_the_systems() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = with_command("n=echo {sample} >>ran; /usr/bin/factor >{out}/word");
+    job.sh("sh sheet A B; chmod +x tool.sh");
+    let mount = r#"mount --bind tool.sh /usr/bin/factor && exec "$@""#;
+    let start = || job.start_under(&["unshare", "--mount", "sh", "-c", mount, "sh"], "--overwrite");
+    start().wait().assert_success();
+    assert_takes_a_correction(&job, &start);
+}
+
+#[test]
+fn a_new_match_of_a_pattern_in_the_working_folder_has_the_command_run_again() {
+    let job =
+        with_command("n=echo {sample} >>ran; cat *.bed >{out}/all; [ ! -e go/fail-{sample} ]");
+    job.sh("sh sheet A B; echo 1 >one.bed; mkdir go; touch go/fail-B");
+    job.run("--keep-going").assert_refused(&["sample B"]);
+    job.sh("rm go/fail-B; echo 2 >two.bed");
+    job.run("").assert_success();
+    assert_eq!(job.sh("cat out/samples/*/n/all | xargs; rm ran"), "1 2 1 2\n");
+    job.sh("touch slurm-7.out");
+    job.run("--overwrite").assert_success();
+    assert_eq!(runs(&job), "");
+    job.sh("rm one.bed");
+    job.run("--overwrite").assert_success();
+    assert_eq!(job.sh("cat out/samples/*/n/all | xargs"), "2 2\n");
+}
+
+#[test]
+fn a_file_that_a_pattern_has_found_is_still_compared_once_the_user_vouches_for_its_folder() {
+    let job = with_command("n=echo {sample} >>ran; cat arrays/{sample}.*.txt >{out}/word");
+    job.sh("sh sheet A B; mkdir arrays; echo old | tee arrays/A.1.txt arrays/B.1.txt");
+    job.run("").assert_success();
+    job.sh("rm ran; sh sheet A B C; echo new >arrays/C.1.txt");
+    job.run("--overwrite --assume-unchanged arrays/C.1.txt").assert_success();
+    assert_eq!(runs(&job), "C");
+    job.sh("echo new >arrays/A.1.txt; mv arrays/B.1.txt arrays/B.2.txt");
+    job.run("--overwrite --assume-unchanged arrays").assert_success();
+    assert_eq!(runs(&job), "A B");
 }

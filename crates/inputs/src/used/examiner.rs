@@ -55,13 +55,25 @@ impl<'a> Examiner<'a> {
         patterns: &[String],
         is_excused: &'a (dyn Fn(&Path) -> bool + Sync),
     ) -> Self {
-        let patterns = patterns.iter().flat_map(|it| Pattern::new(it)).collect();
         let is_gone = |folder: &&Path| matches!(logstep_io::fs::try_exists(folder), Ok(false));
         Self {
-            comparer,
             gone_folders: head.allocations_folders.iter().map(Path::new).filter(is_gone).collect(),
-            old_working: head.working.as_ref(),
-            patterns,
+            ..Self::since(comparer, head.working.as_ref(), patterns, is_excused)
+        }
+    }
+
+    /// The same for any work that ran in the folder `old_working`.
+    pub fn since(
+        comparer: &'a Comparer,
+        old_working: &'a Path,
+        patterns: &[String],
+        is_excused: &'a (dyn Fn(&Path) -> bool + Sync),
+    ) -> Self {
+        Self {
+            comparer,
+            gone_folders: Vec::new(),
+            old_working,
+            patterns: patterns.iter().flat_map(|it| Pattern::new(it)).collect(),
             is_excused,
             reread_bytes: 0.into(),
             rereads_bulk: true,

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    ffi::OsStr,
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -22,7 +23,9 @@ use super::{
     Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, dissent,
     examiner::is_of_bulk,
     first_listings::FirstListings,
-    first_path, is_closer_look,
+    first_path,
+    footprint::Footprint,
+    is_closer_look,
     journal::{self, Journal},
     large_files, launch_folder, read_head, work_folder,
 };
@@ -243,6 +246,19 @@ impl UseTable for Table {
 
     fn note_first_looks(&self, uses: Vec<Use>) -> Result<()> {
         self.compare_with_first(&uses).map_err(|error| self.blame_mount(error))
+    }
+
+    fn footprint(&self, uses: Vec<Use>, is_private: &dyn Fn(&OsStr) -> bool) -> Result<Vec<u8>> {
+        let patterns = self.spec.job.watching().unwrap_or_default().patterns;
+        let comparer = Comparer::new(&self.spec, self.spec.options.trust(), None)?;
+        Ok(postcard::to_stdvec(&Footprint::of(uses, &comparer, patterns, is_private))?)
+    }
+
+    fn retrace(&self, footprint: &[u8]) -> Result<Result<Vec<Use>, String>> {
+        match postcard::from_bytes::<Footprint>(footprint) {
+            Ok(it) => it.retrace(&Comparer::new(&self.spec, self.spec.options.trust(), None)?),
+            Err(_) => Ok(Err("another version of logstep has noted what it used".into())),
+        }
     }
 
     fn first_listing(&self, folder: &Path) -> Result<Option<Names>> {

@@ -410,6 +410,10 @@ impl Job for Campaign {
             .concat()
     }
 
+    fn uncompared(&self) -> Option<String> {
+        self.commands.as_ref().map(each::Commands::uncompared)
+    }
+
     fn watching(&self) -> Option<Watching> {
         self.commands.as_ref().map(each::Commands::watching)
     }

@@ -26,6 +26,8 @@ pub struct Heritage {
     places: Places,
     /// The names that each group of the new output may have had.
     names: BTreeMap<String, Vec<String>>,
+    /// The new files then lie in none of the old folders, whatever their names.
+    is_for_delivery: bool,
 }
 
 /// Each of the [places](Job::places_of_group) of some groups, with the group and its own number.
@@ -63,21 +65,19 @@ impl Heritage {
         Ok(Self::new(&found, job))
     }
 
-    /// What the `old` output has for one `group`, under some `names`.
+    /// What the `old` output has for one `group`, under some `names`, for files that are to leave it. Folders that all groups
+    /// share do not count, since a delivery is meant to be read where the output is not.
     pub fn of_group(old: &Path, job: &dyn Job, group: &str, names: &[&str]) -> io::Result<Self> {
         let places =
             Vec::from_iter(names.iter().flat_map(|it| job.places_of_group(it)).map(PathBuf::from));
         let mut found = BTreeMap::new();
-        for above in BTreeSet::from_iter(places.iter().flat_map(|it| it.ancestors().skip(1))) {
-            found.extend(access_of(&old.join(above))?.map(|it| (above.to_owned(), it)));
-        }
         survey(old, places, &mut found)?;
         let succession = Succession {
             old: names.iter().map(|&it| it.to_owned()).collect(),
             new: vec![group.to_owned()],
             former_names: names.iter().map(|&it| [group, it].map(str::to_owned)).collect(),
         };
-        Ok(Self::new(&found, Some((job, succession))))
+        Ok(Self { is_for_delivery: true, ..Self::new(&found, Some((job, succession))) })
     }
 
     fn new(found: &BTreeMap<PathBuf, Access>, job: Option<(&dyn Job, Succession)>) -> Self {
@@ -126,8 +126,8 @@ impl Heritage {
             }
         };
         let barriers = lists.into_iter().flat_map(|it| &it.0);
-        let left =
-            barriers.filter(|(_, folder)| !folder.as_ref().is_some_and(|it| path.starts_with(it)));
+        let still_holds_it = |folder: &PathBuf| !self.is_for_delivery && path.starts_with(folder);
+        let left = barriers.filter(|(_, folder)| !folder.as_ref().is_some_and(still_holds_it));
         left.fold(due, |due, (barrier, _)| due.narrowed_to(barrier))
     }
 }

@@ -8,12 +8,15 @@ mod gvcf;
 mod inputs;
 mod placeholders;
 mod results;
+mod used;
 
 use std::{
     collections::HashSet,
     ffi::OsString,
+    iter,
     path::{Path, PathBuf},
     sync::OnceLock,
+    time::SystemTime,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -24,6 +27,7 @@ use self::{
     cores::Cores,
     inputs::Inputs,
     results::{Held, Subject},
+    used::Used,
 };
 use super::plan;
 use crate::{
@@ -80,6 +84,8 @@ pub struct Commands {
     programs: OnceLock<Vec<Vec<PathBuf>>>,
     /// The same on the host that has planned the launch.
     planned: OnceLock<Vec<Vec<PathBuf>>>,
+    /// The names of all samples.
+    samples: OnceLock<HashSet<String>>,
 }
 
 /// The commands' work on one sample.
@@ -96,13 +102,29 @@ pub struct Task<'a> {
 
 impl Commands {
     pub fn new(shell: Box<dyn Shell>) -> Self {
-        Self { shell, cores: Cores::default(), programs: OnceLock::new(), planned: OnceLock::new() }
+        Self {
+            shell,
+            cores: Cores::default(),
+            programs: OnceLock::new(),
+            planned: OnceLock::new(),
+            samples: OnceLock::new(),
+        }
     }
 
     /// See [`Job::watching`](logstep_api::Job::watching). No variable is frozen, since a forgotten `module load` would then
     /// hold for the whole campaign.
     pub fn watching(&self) -> Watching {
         Watching { is_watched: self.shell.is_watched(), checks_finished: true, ..<_>::default() }
+    }
+
+    /// See [`Job::uncompared`](logstep_api::Job::uncompared). The job's table lacks those, and the uses of reused results. So
+    /// `--overwrite` holds each result against its own record, and keeps those that stand.
+    pub fn uncompared(&self) -> String {
+        match self.shell.is_watched() {
+            true => "the system's own programs that --each runs, or the tools of reused results",
+            false => "the programs and data files that --each may use",
+        }
+        .into()
     }
 
     pub fn place_of(&self, path: &Path) -> Place {
@@ -209,9 +231,14 @@ impl Task<'_> {
                 Some(held) => held,
                 None => self.make(command, (&subject, programs), &mut inputs)?,
             };
-            held.publish(cx)?;
+            held.publish(self)?;
             if options.each.gvcf_from.as_deref() == Some(command.name) {
-                caller = Some(self.send_gvcf(command.name, &held, out)?);
+                let sent = self.send_gvcf(command.name, &held, out);
+                // A tool may leave a cut file with status 0, as when storage is full.
+                if sent.as_ref().is_err_and(|it| it.is::<BadGroup>()) {
+                    held.reject(&subject, cx)?;
+                }
+                caller = Some(sent?);
             }
         }
         Ok(caller)
@@ -219,43 +246,47 @@ impl Task<'_> {
 
     /// Results that will do. Those of `--reuse` do as they are, and the job's own only if they have used what is there now.
     fn find(&self, subject: &Subject, programs: &[PathBuf]) -> Result<Option<Held>> {
-        let Self { commands, options, slot, cx, .. } = *self;
-        let if_current = |held: Option<Held>| {
-            let uses = held.as_ref().map(|it| it.uses_now(programs, &*commands.shell, cx));
-            match uses.transpose()?.flatten() {
-                Some(uses) => cx.note_uses(uses).map(|()| held),
-                None => Ok(None),
-            }
+        let Self { options, slot, cx, .. } = *self;
+        let change_in = |held: &Held| match held.used(self)?.now(programs, self)? {
+            Ok(uses) => cx.note_uses(uses).map(|()| None),
+            Err(change) => Ok(Some(change)),
+        };
+        let open = |folder: &Path| match Held::open(folder, subject, cx)? {
+            Some(held) if held.is_rejected(cx)? => anyhow::Ok(None),
+            held => Ok(held),
         };
         // A tool may write the date, and the output is to have the bytes that have been delivered.
-        let parcel = options.deliver.as_ref().map(|it| it.join(subject.sample));
-        let delivered =
-            parcel.as_ref().map(|it| Held::open(it, subject, cx)).transpose()?.flatten();
-        let is_delivered = delivered.is_some();
-        if let Some(held) = if_current(delivered)? {
-            return Ok(Some(held));
+        let mut outdated = None;
+        if let Some(parcel) = options.deliver.as_ref().map(|it| it.join(subject.sample))
+            && let Some(held) = Held::open(&parcel, subject, cx)?
+        {
+            let Some(change) = change_in(&held)? else { return Ok(Some(held)) };
+            outdated = Some((parcel, change));
         }
         let rows = || plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(slot)?);
         let earlier = options.may_reuse().then(rows).transpose()?.map(|it| it.candidates.all);
         let (own, named): (Vec<_>, Vec<_>) =
             earlier.into_iter().flatten().partition(|it| it.is_own);
         for candidate in named {
-            if let Some(held) = Held::open(&candidate.archived.output, subject, cx)? {
+            if let Some(held) = open(&candidate.archived.output)? {
                 return Ok(Some(held));
             }
         }
-        if let Some(parcel) = parcel.filter(|_| is_delivered) {
+        if let Some((parcel, change)) = outdated {
             bail!(self.failure(
                 subject.name,
                 &format!(
-                    "{} has its results already, and a program or a file that it used has changed since. Move that \
-                     folder away and give --overwrite, or accept the change by --assume-unchanged PATH",
+                    "{} has its results already, and a program or a file that it used has changed since: {change}. \
+                     Move that folder away and give --overwrite, or accept the change by --assume-unchanged PATH",
                     parcel.display()
                 )
             ));
         }
-        for folder in own.into_iter().map(|it| it.archived.output).chain([subject.shelf(cx)]) {
-            if let Some(held) = if_current(Held::open(&folder, subject, cx)?)? {
+        let shelved = iter::once_with(|| Held::open(&subject.shelf(cx), subject, cx));
+        for held in own.iter().map(|it| open(&it.archived.output)).chain(shelved) {
+            if let Some(held) = held?
+                && change_in(&held)?.is_none()
+            {
                 return Ok(Some(held));
             }
         }
@@ -283,6 +314,7 @@ impl Task<'_> {
         ];
         variables.extend(subject.sex.map(|it| (placeholders::SEX, it.to_string().into())));
         variables.extend(cores::variables(command.cores, cx));
+        let begun = SystemTime::now();
         let outcome = {
             let bytes = command.memory_bytes.unwrap_or(0);
             let _cores = commands.cores.take(command.cores, cx)?;
@@ -296,7 +328,8 @@ impl Task<'_> {
             Outcome::Failed(message) => bail!(self.failure(command.name, &message)),
             Outcome::Done(uses) => {
                 cx.count("commands_run", 1);
-                let shelved = results::shelve(subject, programs, uses, cx);
+                let used = Used::of((command.script, begun), programs, uses, self)?;
+                let shelved = results::shelve(subject, &used, cx);
                 self.unless_the_systems(command.name, shelved)
             }
         }

@@ -16,15 +16,14 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{
-    Aspect, Context, FileSink, NamedOutputs, Place, Sum, Summer, TaskFolders, Unwritable, Use,
-    Version,
+    Context, FileSink, NamedOutputs, Sum, Summer, TaskFolders, Unwritable,
     checksums::{LIST, List},
 };
 use logstep_io::fs::{remove_tree, unreadable};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::Shell;
+use super::{Task, used::Used};
 use crate::{archive, archive::unless_trouble, campaign::delivery::name_in_parcel, sheet::Sex};
 
 /// Within the job's scratch folder.
@@ -52,15 +51,14 @@ struct Record {
     files: BTreeMap<String, (u64, String)>,
 }
 
-/// The programs that a command has found on `$PATH`, and all that it has used.
-type Uses = (Vec<PathBuf>, Vec<Use>);
-
 /// Results that have been found whole.
 pub struct Held {
     folder: PathBuf,
     is_parcel: bool,
     /// With the record.
     files: List,
+    of: BTreeMap<String, String>,
+    name_of_record: String,
     name_of_uses: String,
 }
 
@@ -70,6 +68,14 @@ struct Shelving {
     file: BufWriter<File>,
     summer: Summer,
     finished: Arc<Mutex<List>>,
+}
+
+impl Record {
+    fn encode(of: BTreeMap<String, String>, files: &BTreeMap<String, Sum>) -> Result<Vec<u8>> {
+        let entry =
+            |(name, it): (&String, &Sum)| (name.clone(), (it.bytes, format!("{:016x}", it.crc)));
+        Ok(serde_json::to_vec_pretty(&Self { of, files: files.iter().map(entry).collect() })?)
+    }
 }
 
 impl Subject<'_> {
@@ -110,7 +116,7 @@ impl Held {
         let text = fs::read(&path).with_context(|| unreadable(&path))?;
         let (record, prefix) = (serde_json::from_slice::<Record>(&text)?, subject.folder() + "/");
         ensure!(record.of == subject.describe(), "{} is of another command", path.display());
-        let mut files = List([(name, Sum::of(&text))].into());
+        let mut files = List([(name.clone(), Sum::of(&text))].into());
         for (name, (bytes, crc)) in record.files {
             let is_own = name.starts_with(&prefix) && name.split('/').all(|it| it != "..");
             ensure!(is_own || name == name_of_uses, "{} is damaged", path.display());
@@ -118,49 +124,41 @@ impl Held {
         }
         let path = folder.join(format!("{}.cram", subject.sample));
         let is_parcel = path.try_exists().with_context(|| unreadable(&path))?;
-        let held = Self { folder: folder.to_owned(), is_parcel, files, name_of_uses };
+        let held = Self {
+            folder: folder.to_owned(),
+            is_parcel,
+            files,
+            of: record.of,
+            name_of_record: name,
+            name_of_uses,
+        };
         held.files.0.keys().try_for_each(|name| held.read(name, &mut io::sink(), cx))?;
         Ok(held)
     }
 
-    /// What their command has used, as it is now, unless some of that differs or it would find other `programs`.
-    pub fn uses_now(
-        &self,
-        programs: &[PathBuf],
-        shell: &dyn Shell,
-        cx: &Context,
-    ) -> Result<Option<Vec<Use>>> {
-        if !shell.is_watched() {
-            return Ok(Some(Vec::new()));
-        }
-        let (mut bytes, trust, mut all) = (Vec::new(), cx.trust(), Vec::new());
-        self.read(&self.name_of_uses, &mut bytes, cx)?;
-        let stored = postcard::from_bytes::<Uses>(&bytes).ok();
-        let is_alike = |then: &[PathBuf]| {
-            then == programs
-                || programs.iter().filter(|it| !then.contains(it)).any(|it| trust.assumes(it))
-        };
-        let Some((_, uses)) = stored.filter(|(then, _)| is_alike(then)) else { return Ok(None) };
-        let counts = |path: &Path| shell.place_of(path) != Place::Excused && !trust.assumes(path);
-        for used in uses {
-            let version = used.now(trust)?;
-            // A host's own folders are emptied between launches.
-            if version == Version::Absent && shell.place_of(&used.path) == Place::Local {
-                continue;
-            }
-            if counts(&used.path)
-                && used.difference(&version, trust, &mut |it| counts(it)).is_some()
-            {
-                return Ok(None);
-            }
-            all.push(Use { version, ..used });
-        }
-        Ok(Some(all))
+    /// What their command has used.
+    pub fn used(&self, task: &Task) -> Result<Used> {
+        Used::decode(&self.bytes_of_uses(task.cx)?, &self.of["command"], task)
+    }
+
+    fn bytes_of_uses(&self, cx: &Context) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.read(&self.name_of_uses, &mut bytes, cx).map(|()| bytes)
     }
 
     /// Adds them to the job's output.
-    pub fn publish(&self, cx: &Context) -> Result<()> {
-        for (name, sum) in &self.files.0 {
+    pub fn publish(&self, task @ Task { cx, .. }: &Task) -> Result<()> {
+        let mut files = self.files.0.clone();
+        // An earlier release's list of uses may name other patients.
+        if !Used::is_current_form(&self.bytes_of_uses(cx)?) {
+            let uses = self.used(task)?.encode()?;
+            files.remove(&self.name_of_record);
+            files.insert(self.name_of_uses.clone(), Sum::of(&uses));
+            write(&self.name_of_uses, &uses, cx)?;
+            write(&self.name_of_record, &Record::encode(self.of.clone(), &files)?, cx)?;
+            files.remove(&self.name_of_uses);
+        }
+        for (name, sum) in &files {
             let may_link = !self.is_parcel && sum.bytes >= LEAST_LINKED_BYTES;
             if !(may_link && cx.link_output(name, &self.folder)?) {
                 let mut copy = cx.create_output(name)?;
@@ -169,6 +167,27 @@ impl Held {
             }
         }
         Ok(())
+    }
+
+    /// Has the job's later attempts run the command again, since these results have proved unfit.
+    pub fn reject(&self, subject: &Subject, cx: &Context) -> Result<()> {
+        if self.folder == subject.shelf(cx) {
+            clear_shelf(subject, cx);
+            return Ok(());
+        }
+        let sign = self.sign_of_rejection(cx);
+        fs::create_dir_all(&sign).with_context(|| Unwritable(sign))
+    }
+
+    /// Whether that has happened to these results of an earlier output.
+    pub fn is_rejected(&self, cx: &Context) -> Result<bool> {
+        let sign = self.sign_of_rejection(cx);
+        sign.try_exists().with_context(|| unreadable(&sign))
+    }
+
+    fn sign_of_rejection(&self, cx: &Context) -> PathBuf {
+        let record = self.files.0[&self.name_of_record];
+        cx.scratch_dir().join(format!("{SHELF}/rejected-{:016x}", record.crc))
     }
 
     /// The name and the path of each of the command's own files.
@@ -208,40 +227,21 @@ pub fn clear_shelf(subject: &Subject, cx: &Context) {
 }
 
 /// Puts what the attempt has left on the shelf, all at once. If another attempt has been sooner, it gives that one's.
-pub fn shelve(
-    subject: &Subject,
-    programs: &[PathBuf],
-    mut uses: Vec<Use>,
-    cx: &Context,
-) -> Result<Held> {
+pub fn shelve(subject: &Subject, used: &Used, cx: &Context) -> Result<Held> {
     let (drafts, shelf) = (TaskFolders::new(cx)?, subject.shelf(cx));
     let draft = drafts.out()?.join("results");
     let (outputs, finished) = files_in(draft.clone());
     let drafting = cx.with_outputs(outputs);
-    let write = |name: &str, bytes: &[u8]| {
-        let mut file = drafting.create_output(name)?;
-        file.write_all(bytes)?;
-        file.finish()
-    };
     let list = || List(finished.lock().unwrap_or_else(PoisonError::into_inner).0.clone());
 
     cx.folders()?.publish(&subject.folder(), &drafting)?;
-    // The scheduler's logs come and go in the working folder, and Python lists that for any import.
-    let working = std::env::current_dir()?;
-    uses.retain(|Use { path, version }| {
-        !matches!(version, Version::Former(_))
-            && (version.aspect() != Aspect::Listing || working.join(path) != working)
-    });
-    // The project may move.
-    for Use { path, .. } in &mut uses {
-        *path = path.strip_prefix(&working).unwrap_or(path).to_owned();
-    }
-    write(&subject.file_beside("uses"), &postcard::to_stdvec(&(programs, uses))?)?;
-    let files =
-        list().0.into_iter().map(|(name, it)| (name, (it.bytes, format!("{:016x}", it.crc))));
-    let record = Record { of: subject.describe(), files: files.collect() };
-    write(&subject.file_beside("json"), &serde_json::to_vec_pretty(&record)?)?;
-    write(LIST, &list().encode())?;
+    write(&subject.file_beside("uses"), &used.encode()?, &drafting)?;
+    write(
+        &subject.file_beside("json"),
+        &Record::encode(subject.describe(), &list().0)?,
+        &drafting,
+    )?;
+    write(LIST, &list().encode(), &drafting)?;
 
     let placed = fs::create_dir_all(cx.scratch_dir().join(SHELF)).and(fs::rename(&draft, &shelf));
     match Held::open(&shelf, subject, cx)? {
@@ -249,6 +249,12 @@ pub fn shelve(
         None => Err(placed.err().unwrap_or(io::Error::from(rustix::io::Errno::IO)))
             .with_context(|| Unwritable(shelf)),
     }
+}
+
+fn write(name: &str, bytes: &[u8], cx: &Context) -> Result<()> {
+    let mut file = cx.create_output(name)?;
+    file.write_all(bytes)?;
+    file.finish()
 }
 
 /// Outputs that go below a `folder`, and the list of those that are finished.

@@ -118,6 +118,7 @@ a MooseFS file server on one machine.
 - [A command for each sample](each-sample.md): where `--each` runs, how its results outlive a wave, and what `--gvcf-from` replaces.
 - [Other callers' gVCFs](gvcf-input.md): stated genotypes, alleles that are taken apart, and a parser of our own.
 - [Pinned sheets](pinned-sheets.md): why "gone means archived" could not be mended, and what took its place.
+- [One key for a sample's old work](one-key.md): what a resume, `--reuse` and a delivered folder compare.
 - [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples once shared a file.
 - [Reading the inputs in doubt once](inputs-in-doubt.md): hosts that review the same saved work take shares of it.
 - [Whose data a file holds](whose-data.md): one rule for what stays closed, and what a result may say of other patients.

@@ -168,9 +168,22 @@ impl Plan {
 }
 
 impl Input {
+    const UNUSED: &str = "not needed";
+
     /// Something that every task depends on.
     pub fn of_all_tasks(name: &str, version: impl ToString) -> Self {
         Self { name: name.to_owned(), version: version.to_string(), bytes: 0, tasks: 0..u64::MAX }
+    }
+
+    /// Something that no task of this plan depends on, though those of another launch may. It is never compared. A
+    /// shared file may be given so, by its absolute path, if other inputs stand for all that tasks take of it.
+    pub fn unused(name: &str) -> Self {
+        Self { tasks: 0..0, ..Self::of_all_tasks(name, Self::UNUSED) }
+    }
+
+    /// Whether it is [that](Self::unused).
+    pub fn is_unused(&self) -> bool {
+        self.tasks.is_empty() && self.version == Self::UNUSED
     }
 
     /// A file that `tasks` read, and whose version is its size and date. See also [`Plan::add_input`].

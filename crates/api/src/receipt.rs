@@ -20,7 +20,7 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use logstep_io::{
-    fs::{self, File, unreadable},
+    fs::{self, Advice, File, unreadable},
     mounts::Nature,
 };
 use logstep_store::sum::{Sum, Summer};
@@ -203,7 +203,8 @@ impl Trust {
                     let mut read = || match &file {
                         Some(file) => sum_of(file, receipt.range(), progress),
                         None => {
-                            sum_of(file.insert(File::open_input(path)?), receipt.range(), progress)
+                            let opened = open_past_cache(path, found.mount)?;
+                            sum_of(file.insert(opened), receipt.range(), progress)
                         }
                     };
                     if read().with_context(|| unreadable(path))? != sum {
@@ -223,6 +224,15 @@ impl Trust {
         }
         Ok(Settled::Stands(receipts))
     }
+}
+
+/// A client may keep a file's old bytes after another machine's edit, if that has kept its size and date.
+fn open_past_cache(path: &Path, mount: Nature) -> io::Result<File> {
+    let file = File::open_input(path)?;
+    if matches!(mount, Nature::Gateway | Nature::Nfs) {
+        file.advise(None, Advice::DontNeed);
+    }
+    Ok(file)
 }
 
 fn is_absence(error: &io::Error) -> bool {

@@ -74,10 +74,14 @@ impl FileStamp {
             && self.changed_ns < now.changed_ns
     }
 
-    /// This stamp, with `other`'s change time and inode if it lacks them, as one that 0.1.0 stored may.
+    /// This stamp, with what 0.1.0 did not record taken from `other`. No later stamp lacks its inode, and if such a one
+    /// has no change time, then its mount has shown none that could be believed.
     pub(crate) fn completed_from(self, other: Self) -> Self {
-        let changed_ns = if self.changed_ns == 0 { other.changed_ns } else { self.changed_ns };
-        Self { changed_ns, inode: if self.inode == 0 { other.inode } else { self.inode }, ..self }
+        match (self.inode, self.changed_ns) {
+            (0, 0) => Self { changed_ns: other.changed_ns, inode: other.inode, ..self },
+            (0, _) => Self { inode: other.inode, ..self },
+            _ => self,
+        }
     }
 
     /// That of a `file` that was opened from `path`.

@@ -1,6 +1,7 @@
 //! A job's plan as one host has made it, and the saved work that it can go on from.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     mem,
     path::{self, Path},
@@ -21,7 +22,7 @@ use logstep_protocol::{
 use logstep_state::{
     JobSpec, bad_tasks,
     commit_log::{CommitLog, first_epoch},
-    errors::is_not_found,
+    errors::{is_not_found, is_trouble},
     makers, panics,
     plans::{self, Dependencies},
     refusal::refuse,
@@ -165,19 +166,40 @@ pub fn plan_of_job(JobSpec { job, state, .. }: &JobSpec) -> Result<Plan> {
             _ => Ok(None),
         }
     };
-    // Without that the job reads its inputs, so an error here costs only time.
-    let saved_data = || {
+    let read_data = || {
         let log = CommitLog::open(state, "planner");
-        let records = log.count().ok()?;
-        let data_of = |launch| plans::read_sections(state, launch).ok().map(|(data, _)| data);
+        let records = log.count()?;
+        let data_of = |launch| unless_damaged(plans::read_sections(state, launch).map(|it| it.0));
         // The last launch may know more than the one that has last saved work.
-        let last =
-            first_epoch(log.backwards(records)).ok().flatten().and_then(|it| data_of(it.launch.id));
-        last.or_else(|| data_of(log.ledger(records).ok()??.launch()))
+        let last = unless_damaged(first_epoch(log.backwards(records)))?.flatten();
+        match last.map(|it| data_of(it.launch.id)).transpose()?.flatten() {
+            None => unless_damaged(log.ledger(records))?
+                .flatten()
+                .map_or(Ok(None), |it| data_of(it.launch())),
+            data => Ok(data),
+        }
     };
-    match panics::catch("plan", || job.plan_again(&saved_data)) {
+    // The job's guards go by that, so a plan that was made without it does not count.
+    let trouble = Cell::new(None);
+    let saved_data = || {
+        unless_damaged(read_data()).unwrap_or_else(|error| {
+            trouble.set(Some(error));
+            None
+        })?
+    };
+    let plan = panics::catch("plan", || job.plan_again(&saved_data));
+    trouble.take().map_or(Ok(()), Err)?;
+    match plan {
         Err(error) if is_not_found(&error) => by_saved().ok().flatten().ok_or(error),
         plan => plan,
+    }
+}
+
+/// Fails only if storage is in trouble, which says nothing of what is stored.
+fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if is_trouble(&error) => Err(error),
+        other => Ok(other.ok()),
     }
 }
 
@@ -224,7 +246,9 @@ pub fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
             input.version = format!("{} bytes", stamp.bytes);
             stamps.insert(input.name.clone(), stamp);
         }
-        if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
+        let is_listed =
+            |it: &Input| it.name == input.name && (it.tasks == input.tasks || it.is_unused());
+        if !inputs.iter().any(is_listed) {
             inputs.push(input);
         }
         shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum, copy_crc32: None });

@@ -50,6 +50,7 @@ impl<'a> Provenance<'a> {
         let both = [planned, listed];
         let omissions = both.iter().filter_map(|it| Some(format!("{:#}", it.as_ref().err()?)));
         let (omissions, inputs) = (omissions.collect(), both.into_iter().flatten().flatten());
+        let inputs = inputs.filter(|it| !it.is_unused());
         let inputs =
             inputs.map(|Input { name, version, bytes, .. }| Source { name, version, bytes });
         Self {

@@ -174,6 +174,10 @@ pub fn dependencies_of(launch: u64, state: &Path, new: &Dependencies) -> Result<
         old.stamps = relocation.follow_keys(old.stamps, &names);
         old.excerpts = relocation.follow_keys(old.excerpts, &names);
     }
+    let unused = old.inputs.iter().chain(&new.inputs).filter(|it| it.is_unused());
+    let unused = HashSet::<_>::from_iter(unused.map(|it| it.name.clone()));
+    old.inputs.retain(|it| !unused.contains(&it.name));
+    old.inputs.extend(new.inputs.iter().filter(|it| unused.contains(&it.name)).cloned());
     Ok(old)
 }
 

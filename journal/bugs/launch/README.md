@@ -82,3 +82,4 @@
 - [Dead links barred the resume of a saved sample](resume-refused-for-dead-links.md)
 - [A host whose reads hung held up a review for seven minutes](review-waits-for-a-hung-host.md)
 - [Two of a user's MPICH launches on one host failed each other](two-mpich-launches-on-one-host.md)
+- [On FUSE, an edit that kept a file's size and date was never seen](edit-on-fuse-goes-unseen.md)

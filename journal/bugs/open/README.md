@@ -10,3 +10,5 @@
 - [A resume misses an edit of a file that the first launch has made](python-resume-misses-edit-of-its-own-file.md)
 - [Finished reducers were not saved, whatever `--save-every` said](save-every-ignores-reducers.md)
 - [Two needless refusals of a campaign that 0.1.0 began](upgrade-two-refusals-of-old-campaigns.md)
+- [Reads that no run has seen, or that no record names, cannot be missed](reads-that-no-run-has-seen.md)
+- [Bytes that change without a sign reach the output](bytes-that-change-without-a-sign.md)

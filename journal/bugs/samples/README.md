@@ -57,3 +57,10 @@
 - [An upgrade discarded a campaign, and `--trust-dates` did not keep it](upgrade-discards-campaign.md)
 - [Sound work was done again behind a cached listing](withdrawn-folder-behind-a-cached-listing.md)
 - [`--overwrite` deleted the only evidence of samples that were being finished again](overwrite-deletes-samples-between-stages.md)
+- [A corrected `--input-reference` changed nothing](corrected-input-reference.md)
+- [A delivered folder outlasted a corrected X, and met `--keep-alignments` only after the work](delivered-folder-had-its-own-list.md)
+- [`logstep index` barred the resume of a job that needs no index](index-bars-a-resume-of-gvcfs.md)
+- [`--reuse` took a cut gVCF that a run from scratch refuses](reuse-takes-a-cut-gvcf.md)
+- [`pin` took the old batch beside a correction under another name](pin-passes-over-a-correction.md)
+- [A delivered gVCF stayed without a word, though the output's differed](delivered-gvcf-of-another-version.md)
+- [A failed read could switch off two guards of a sample](failed-read-skips-a-guard.md)

@@ -100,3 +100,14 @@ fn a_file_without_blocks_is_left_unread_only_if_nothing_but_its_change_time_is_n
         assert!(matches!(settle(Receipt { stamp, ..old }), Settled::Changed(_)));
     }
 }
+
+/// FUSE shows no change time that can be believed until a file's date has been put back.
+#[test]
+fn a_stamp_without_a_change_time_vouches_for_no_later_one() {
+    let ((input, old), trust) = (Input::new("ACGT"), Trust::default());
+    for (text, stands) in [("ACGT", true), ("TTTT", false)] {
+        input.replace(text);
+        let stamp = FileStamp { changed_ns: 0, ..FileStamp::of(&input.path).unwrap() };
+        assert_eq!(input.stands(&trust, Receipt { stamp, ..old }).is_some(), stands);
+    }
+}

@@ -15,6 +15,7 @@ use crate::{
         Job,
         file_faults::{Calls, Fault},
     },
+    last_copy::{self, project},
     publishing::{change, job},
 };
 
@@ -95,6 +96,30 @@ fn spoil_a_delivery(job: &mut Job, call: usize) -> bool {
     job.matching_calls() >= call
 }
 
+/// The same for the calls of a resume. The launch before has dropped an archived sample, and was killed at the first call
+/// of some `name` on a `path`. That sample's files must be kept, and the new one delivered.
+fn spoil_a_resume(job: &mut Job, call: usize, (name, path): (&str, &str)) -> bool {
+    job.sh("rm -rf out out.* dir; cp -a old out; cp -a old.state out.state");
+    let killed = job.start_faulty(Calls::first(name, path), Fault::Kill, "").wait();
+    assert_eq!(killed.status.code(), None, "{}", killed.stderr);
+    let (fault, count) = fault_for(call);
+    let calls = Calls { name: "*", path: OF_A_RESUME, numbers: call..=call + count - 1 };
+    let exit = job.start_faulty(calls, fault, "").wait();
+    let (has_met_it, case) =
+        (job.matching_calls() >= call, format!("{fault:?} at call {call}: {}", exit.stderr));
+    println!("{case}");
+    assert_ne!(exit.status.code(), Some(101));
+    if !exit.status.success() {
+        job.run("").assert_success();
+    }
+    job.sh("set -e; rm -r out.state; logstep verify out; logstep verify dir/B
+            cmp fresh/cohort.vcf.gz out/cohort.vcf.gz; diff -r old out.replaced-*");
+    has_met_it
+}
+
+/// The paths by which it finds out what has become of the outputs and the deliveries.
+const OF_A_RESUME: &str = "@(*.replaced*|*.staging|*.outbox*|*.closed*|*/out|*/dir|dir)";
+
 /// Gives the number of calls that it has spoilt.
 fn sweep(make: impl Fn() -> Job + Sync, spoil: impl Fn(&mut Job, usize) -> bool + Sync) -> usize {
     let (next, name) = (AtomicUsize::new(1), thread::current().name().unwrap().to_owned());
@@ -129,4 +154,20 @@ fn a_sample_is_delivered_whole_after_a_fault_at_any_change_to_its_folder() {
         job
     };
     assert!(sweep(make, spoil_a_delivery) > 30);
+}
+
+#[test]
+fn a_last_copy_is_kept_after_a_kill_and_a_fault_at_any_call_by_which_the_resume_recovers() {
+    let make = || {
+        let job = project().args(["--overwrite", "--deliver", "dir"]);
+        job.sh("rm reads/*/0000[12]*; sh sheet A");
+        last_copy::call(&job, "--output out");
+        job.sh("mv out old; mv out.state old.state; rm -r reads/A; sh sheet B");
+        last_copy::call(&job, "--output fresh --serial");
+        job
+    };
+    // As the sample is delivered, as the new output takes the old one's place, and as that is moved beside it.
+    for kill in [("rename", "*.outbox/*"), ("rename", "*.staging"), ("rename", "*.replaced/*")] {
+        assert!(sweep(make, |job, call| spoil_a_resume(job, call, kill)) > 20);
+    }
 }

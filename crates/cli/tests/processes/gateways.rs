@@ -5,7 +5,8 @@ use crate::{
     used_files::{assert_resumes, partly_saved},
 };
 
-const GATEWAY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/gateway.py");
+pub const GATEWAY: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/gateway.py");
 
 #[test]
 fn an_edit_that_keeps_an_inputs_size_date_and_inode_is_noticed() {
@@ -45,4 +46,24 @@ fn a_large_table_without_a_checksum_takes_the_users_word() {
     let job = partly_saved(map, "mkdir mount; truncate -s 100M real", &outer);
     job.start_under(&outer, "").wait().assert_refused(&["mount/file may have been edited"]);
     assert_resumes(&job, &outer, "--trust-dates");
+}
+
+#[test]
+fn a_clients_cache_does_not_hide_another_machines_edit() {
+    if machine::have_root() {
+        assert_eq!(rerun_after_an_edit("cache"), "new\n");
+    }
+}
+
+/// The output of a job that is run again with `--overwrite`, once the file behind a gateway of this `kind` has been edited.
+pub fn rerun_after_an_edit(kind: &str) -> String {
+    let job = Job::new();
+    job.write(
+        "script",
+        "set -e; put() { echo $1 1<>real; touch -d 2020-01-01 real; }
+         run() { logstep stream --input mount/file --output out --map cat \"$@\"; }
+         put old; run; cat mount/file >/dev/null; put new
+         run || run --overwrite; cat out/part-*",
+    );
+    job.sh(&format!("mkdir mount; unshare --mount python3 {GATEWAY} {kind} sh script"))
 }

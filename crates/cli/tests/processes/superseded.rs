@@ -281,7 +281,9 @@ fn a_correction_under_another_name_or_patient_is_not_passed_over() {
         job.sh("rm -r reads; sh sheet A");
         job.run("").assert_refused(&GONE);
         if edit.contains('X') {
-            assert!(pin(&job, "--reuse batch --reuse fix").contains("X in fix had the same rows"));
+            refusal_to_pin(&job, "--reuse batch --reuse fix", &["X in fix had the same rows"]);
+            crate::pinning::set_was(&job, "A", "A");
+            assert!(pin(&job, "--reuse batch --reuse fix").contains("in batch"));
         } else {
             refusal_to_pin(&job, "--reuse batch --reuse fix", &[TWO_VERSIONS]);
         }

@@ -41,6 +41,9 @@ pub trait Reference {
         false
     }
 
+    /// Is told that reads are about to depend on a contig's letters, though no MD5 shows them to be the file's.
+    fn note_unchecked(&self, _contig: usize) {}
+
     /// Fills `letters` with a contig's, in upper case, from `start` on.
     fn fetch(&self, contig: usize, start: u64, letters: &mut [u8]);
 }

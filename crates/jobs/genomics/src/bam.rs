@@ -36,7 +36,7 @@ use self::{
 pub use self::{
     kept::Kept,
     read_groups::{check_libraries, number as number_read_groups},
-    reference::{InputReference, Reference},
+    reference::{INPUT_REFERENCE, InputReference, Reference, version_of_input_reference},
 };
 use crate::{
     cram, digests,

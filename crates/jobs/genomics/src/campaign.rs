@@ -10,6 +10,7 @@ mod imports;
 mod in_place;
 mod joint;
 mod kept;
+mod key;
 mod lineage;
 mod novelties;
 mod outline;
@@ -63,7 +64,7 @@ use crate::{
     sheet::{self, Folders, Format, Lane, Sheet},
     sieve::RegionReads,
     slice::Slice,
-    study::Study,
+    study::{Provenance, Study},
 };
 
 /// Aligns the reads of a sample sheet, and calls their variants into one VCF.
@@ -82,6 +83,8 @@ pub struct Campaign {
     input_reference: bam::InputReference,
     /// See [`Delivery::note_own`].
     own_deliveries: Mutex<BTreeSet<String>>,
+    /// Those that all delivered folders have.
+    settings_of_folders: OnceLock<Provenance>,
     /// Those of `--each`, if that is given.
     commands: Option<each::Commands>,
     /// The threads that are aligning.
@@ -125,6 +128,7 @@ impl Campaign {
             letters,
             input_reference: Default::default(),
             own_deliveries: Mutex::default(),
+            settings_of_folders: OnceLock::new(),
             commands: None,
             crew,
             weighers,
@@ -282,7 +286,14 @@ impl Campaign {
                     emitter: emitter().transpose()?,
                     cx,
                 };
-                Vec::from_iter(task.run(&mut align, out)?)
+                let receipt = task.run(&mut align, out)?;
+                if let Some((reference, version)) =
+                    self.input_reference.receipt().filter(|_| task.reference.has_taken_word())
+                {
+                    cx.note_receipts(bam::INPUT_REFERENCE.as_ref(), &[reference]);
+                    relay::note_input_reference(lane.sample, &version, out)?;
+                }
+                Vec::from_iter(receipt)
             }
             (_, files) => {
                 let mut reader = Reader::open_slice(folder, files, slice, cx)?
@@ -546,6 +557,11 @@ impl Job for Campaign {
     }
 
     fn path_of(&self, file: &Path) -> PathBuf {
+        if let Some(path) =
+            self.options.input_reference.as_ref().filter(|_| file == bam::INPUT_REFERENCE)
+        {
+            return path.clone();
+        }
         // Evidence is named as in `--reuse`, and all else as in the sheet.
         match self.options.reuse.iter().any(|output| file.starts_with(output)) {
             true => file.to_owned(),

@@ -167,8 +167,9 @@ pub fn check(reference: &Path) -> Result<Manifest> {
         "{} is damaged: {remedy}",
         Genome::path(reference).display()
     );
+    let has_its_stamp = manifest.reference == stamp.into() && stamp.shows_edits();
     let unchanged = stamp.bytes == manifest.reference.bytes
-        && (manifest.reference == stamp.into() || digest(reference)? == manifest.digest);
+        && (has_its_stamp || digest(reference)? == manifest.digest);
     ensure!(unchanged, "the index of {shown} is stale, as the reference has changed: {remedy}");
     Ok(manifest)
 }

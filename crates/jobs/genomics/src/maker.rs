@@ -99,18 +99,20 @@ fn remedy(is_of_gvcfs: bool) -> &'static str {
 }
 
 fn new(evidence: &str, cram: &str, options: &Options) -> Maker {
-    Maker {
-        evidence: evidence.into(),
-        cram: options.cram.then(|| cram.into()),
-        has_format_1: false,
+    Maker { evidence: evidence.into(), cram: options.cram.then(|| cram.into()), ..Maker::default() }
+}
+
+/// The first few of some samples' `names`, in words.
+pub fn some_of(names: &[&str]) -> String {
+    let listed = names[..names.len().min(NAMED)].join(", ");
+    match names.len().saturating_sub(NAMED) {
+        0 => listed,
+        more => format!("{listed} and {more} more"),
     }
 }
 
 fn warning(version: &CallerVersion, is_of_gvcfs: bool, names: &[&str]) -> String {
-    let mut listed = names[..names.len().min(NAMED)].join(", ");
-    if names.len() > NAMED {
-        listed += &format!(" and {} more", names.len() - NAMED);
-    }
+    let listed = some_of(names);
     let lacks = match version {
         CallerVersion::Listed(..=LAST_WITHOUT_PHASE) => {
             " It has no phase, heteroplasmy or Imprecise marks, may lack deletions that enter a target, \

@@ -203,8 +203,6 @@ pub struct Options {
     pub memory_bytes: Option<u64>,
 }
 
-pub(crate) const GVCF_BANDS: &str = "--gvcf-bands";
-
 impl Options {
     /// The gVCFs' bands, unless they are the default.
     pub(crate) fn other_bands(&self) -> Option<Bands> {
@@ -257,7 +255,7 @@ impl Options {
                     .iter()
                     .map(|it| Setting::new("--gvcf-from", it).for_last_reduce()),
             )
-            .chain(self.other_bands().map(|it| Setting::new(GVCF_BANDS, it).for_last_reduce()))
+            .chain(self.other_bands().map(|it| Setting::new("--gvcf-bands", it).for_last_reduce()))
             .collect()
     }
 

@@ -1,7 +1,6 @@
 //! What a campaign knows before it reads a base: its samples, their ploidy, and where to call.
 
 mod bed;
-mod fit;
 mod karyotype;
 mod par;
 mod pedigree;
@@ -15,7 +14,7 @@ pub use logstep_samples::{Intervals, Sample};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::karyotype::{Chromosomes, Inheritance, Karyotype, Ploidy};
+pub use self::karyotype::{Chromosomes, Inheritance, Karyotype, MITOCHONDRION, Ploidy};
 pub use crate::archive::{NO_TARGETS, Provenance, TARGETS};
 use crate::{
     Caller, Options,
@@ -52,6 +51,16 @@ pub struct Study {
 
 /// The provenance has this unless they are those that release 0.2.0 knew without a list.
 pub const ALT_BY_NAME: &str = "the set of ALT contigs known by name";
+
+/// And this, if the user's `--par` or choice of Y has changed what no read is aligned to.
+pub const PAR_ON_Y: &str = "Y's copy of --par";
+
+/// The names of the settings that say who is in the cohort.
+pub const OF_THE_SHEET: [&str; 2] =
+    ["the sheet's list of samples", "the sheet's sexes and patients"];
+
+/// That of the one for `--sites`.
+pub const SITES: &str = "the list of --sites";
 
 /// The positions that depth and breadth are over: the targets, or else all that are not N.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -109,11 +118,11 @@ impl Study {
         let mut settings = vec![
             Setting::new(TARGETS, self.describe_targets()?),
             Setting::new("--par", self.describe_par()?).for_last_reduce(),
-            Setting::new("the sheet's list of samples", names).for_last_reduce(),
-            Setting::new("the sheet's sexes and patients", people).for_last_reduce(),
+            Setting::new(OF_THE_SHEET[0], names).for_last_reduce(),
+            Setting::new(OF_THE_SHEET[1], people).for_last_reduce(),
         ];
         let sites = self.given_sites.as_ref();
-        settings.extend(sites.map(|it| Setting::new("the list of --sites", it).for_last_reduce()));
+        settings.extend(sites.map(|it| Setting::new(SITES, it).for_last_reduce()));
         let parents = Vec::from_iter(self.samples.iter().map(|it| &it.parents));
         if parents.iter().any(|it| !it.is_empty()) {
             settings.push(Setting::new("--ped", digest(&parents)?).for_last_reduce());
@@ -132,7 +141,7 @@ impl Study {
     pub fn shun_second_copies(&mut self, unlisted: Unlisted) -> Result<Option<Input>> {
         let on_y = &self.karyotype.par_on_y;
         if self.karyotype.owes_par_on_y {
-            self.provenance.insert("Y's copy of --par".into(), describe(on_y)?);
+            self.provenance.insert(PAR_ON_Y.into(), describe(on_y)?);
         }
         if !unlisted.is_implied {
             let spans = Intervals::from_iter(unlisted.spans.clone());

@@ -26,13 +26,13 @@ use std::io;
 use anyhow::Result;
 
 pub use self::{
-    catalogue::{Archived, Candidate, Catalogue, Demands},
+    catalogue::{Archived, Candidate, Catalogue},
     chunk::Chunk,
     comparison::Comparison,
     contents::{Contents, Recogniser, Sorter, StoredContents, excerpts_vouch_for},
     extent::Extent,
     frames::{Frames, Stretches, read},
-    maker::{Maker, OF_GVCF, OF_KEPT},
+    maker::{Maker, OF_KEPT, Premises},
     manifest::{
         ALT_LIST, FAST_PATH, INDEX_DIGEST, Manifest, NO_TARGETS, Provenance, REFERENCE, TARGETS,
         TASK_SIZE, name_of_build,

@@ -145,7 +145,8 @@ fn a_gvcf_that_is_made_again_is_delivered_once_the_old_folder_is_moved() {
     let Some(project) = restore("call") else { return };
     project.sh("cp all/P0001/P0001.g.vcf.gz old.gz");
     let options = "--cram --gvcf --mix-callers --reuse delivered --deliver all --overwrite";
-    project.sh(&format!("{CALL} {options} --output again"));
+    let said = project.sh(&format!("{CALL} {options} --output again 2>&1"));
+    assert!(said.contains("the delivered gVCFs of P0001, "), "{said}");
     project.sh("! cmp -s again/samples/P0001.g.vcf.gz old.gz");
     project.sh("cmp all/P0001/P0001.g.vcf.gz old.gz && mv all/P0001 moved");
     project.sh(&format!("{CALL} {options} --output again"));

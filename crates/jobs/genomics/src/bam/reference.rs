@@ -1,7 +1,7 @@
 //! The genomes that a CRAM file may have been made with: the host's copy, and `--input-reference`.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::HashMap,
     path::Path,
     sync::{Mutex, OnceLock, PoisonError},
@@ -9,8 +9,13 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_align::Genome;
+use logstep_api::{FileStamp, Receipt};
+use logstep_io::fs::unreadable;
 
 use crate::index::{self, Dictionary};
+
+/// Tasks' receipts have that file under this name, so that they are held against whichever the option names later.
+pub const INPUT_REFERENCE: &str = "--input-reference";
 
 const PIECE_BASES: usize = 64 << 10;
 
@@ -21,12 +26,13 @@ type Letters<'a> = (&'a Genome, &'a Dictionary);
 pub struct Reference<'a> {
     genomes: Vec<(Letters<'a>, HashMap<&'a [u8], usize>)>,
     bases: RefCell<Vec<u8>>,
+    has_taken_word: Cell<bool>,
 }
 
 /// A node's copy of `--input-reference`. That needs no index, so it is packed when it is first wanted.
 #[derive(Default)]
 pub struct InputReference {
-    packed: OnceLock<(Genome, Dictionary)>,
+    packed: OnceLock<(Genome, Dictionary, Receipt)>,
     packing: Mutex<()>,
 }
 
@@ -35,7 +41,12 @@ impl<'a> Reference<'a> {
     pub fn new(given: Option<Letters<'a>>, own: Letters<'a>) -> Self {
         let numbers = |genome: &'a Genome| genome.contigs().map(|it| it.name).zip(0..).collect();
         let genomes = given.into_iter().chain([own]).map(|it| (it, numbers(it.0))).collect();
-        Self { genomes, bases: RefCell::default() }
+        Self { genomes, bases: RefCell::default(), has_taken_word: Cell::default() }
+    }
+
+    /// Whether any read has depended on letters of `--input-reference` that no MD5 has checked.
+    pub fn has_taken_word(&self) -> bool {
+        self.has_taken_word.get()
     }
 
     /// The job's.
@@ -57,6 +68,10 @@ impl logstep_cram::Reference for Reference<'_> {
         contig % self.genomes.len() < self.genomes.len() - 1
     }
 
+    fn note_unchecked(&self, contig: usize) {
+        self.has_taken_word.update(|has| has || self.is_vouched_for(contig));
+    }
+
     fn fetch(&self, contig: usize, start: u64, letters: &mut [u8]) {
         let ((genome, dictionary), _) = self.genomes[contig % self.genomes.len()];
         let contig = genome.contig(contig / self.genomes.len());
@@ -76,9 +91,32 @@ impl InputReference {
     pub fn get(&self, path: Option<&Path>) -> Result<Option<Letters<'_>>> {
         let _turn = self.packing.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(path) = path.filter(|_| self.packed.get().is_none()) {
-            let packed = index::pack_letters(path).context("--input-reference")?;
+            let packed = Self::pack(path).context(INPUT_REFERENCE)?;
             self.packed.get_or_init(|| packed);
         }
-        Ok(self.packed.get().map(|(genome, dictionary)| (genome, dictionary)))
+        Ok(self.packed.get().map(|(genome, dictionary, _)| (genome, dictionary)))
     }
+
+    /// That of the file that has been packed, and its [version](version_of_input_reference).
+    pub fn receipt(&self) -> Option<(Receipt, String)> {
+        self.packed.get().map(|&(.., receipt)| (receipt, version_in(receipt)))
+    }
+
+    fn pack(path: &Path) -> Result<(Genome, Dictionary, Receipt)> {
+        let receipt = Receipt::of_file(path)?;
+        let (genome, dictionary) = index::pack_letters(path)?;
+        receipt.stamp.check_same(FileStamp::of(path)?, path)?;
+        Ok((genome, dictionary, receipt))
+    }
+}
+
+/// The size and the checksum of the file at `path`, unless it is gone.
+pub fn version_of_input_reference(path: &Path) -> Result<Option<String>> {
+    let is_there = path.try_exists().with_context(|| unreadable(path))?;
+    is_there.then(|| Receipt::of_file(path).map(version_in)).transpose().context(INPUT_REFERENCE)
+}
+
+fn version_in(Receipt { sum, .. }: Receipt) -> String {
+    let sum = sum.unwrap_or_default();
+    format!("{} bytes ({:016x})", sum.bytes, sum.crc)
 }

@@ -12,18 +12,18 @@ use std::{
 };
 
 use anyhow::{Context as _, anyhow, bail, ensure};
-use logstep_api::{Context, Delivered, Delivery, Result, checksums::List, parallel};
+use logstep_api::{
+    Context, Delivered, Delivery, Job, Result, checksums::List, parallel, print_line,
+};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Campaign, finished, joint::SampleNote, plan};
+use super::{Campaign, finished, joint::SampleNote, key::Keys, plan};
 use crate::{
     Options,
-    archive::{self, Candidate, Catalogue, Chunk, Manifest, TASK_SIZE, unless_trouble},
-    cram, digests, maker,
-    options::GVCF_BANDS,
-    qc,
+    archive::{self, Candidate, Catalogue, Chunk, Maker, Manifest, unless_trouble},
+    cram, maker, qc,
     sheet::RowSet,
-    study::{self, Provenance, Sample, Study},
+    study::{self, MITOCHONDRION, OF_THE_SHEET, Provenance, SITES, Sample, Study, TARGETS},
 };
 
 /// The file that has a folder's [`settings`].
@@ -31,6 +31,22 @@ const SETTINGS: &str = "evidence/settings.json";
 
 /// One of those. The id of a sample's evidence vouches for it.
 const LANES: &str = "the digest of its lanes' names and libraries";
+
+/// The job's settings that decide nothing in a sample's folder. Any other one does.
+const OF_THE_COHORT: [&str; 12] = [
+    OF_THE_SHEET[0],
+    OF_THE_SHEET[1],
+    SITES,
+    "--ped",
+    "--cnv",
+    "--pgen",
+    "--no-vcf",
+    "--shards",
+    "--min-gq",
+    "--min-dp",
+    "--gvcf-from",
+    "--deliver",
+];
 
 impl Delivery for Campaign {
     fn destination(&self) -> &Path {
@@ -49,7 +65,7 @@ impl Delivery for Campaign {
     ) -> Result<Vec<(String, Vec<u8>)>> {
         let study = self.study(cx)?;
         let sample = study.in_slot(slot, cx)?;
-        let settings = serde_json::to_vec_pretty(&settings(sample, study, self)?)?;
+        let settings = serde_json::to_vec_pretty(&settings(sample, self.common_settings(cx)?)?)?;
         let note = notes.first().map(|note| postcard::from_bytes(note)).transpose()?;
         let Some(SampleNote::Evidence(all)) = note else {
             bail!("{} has no evidence", sample.name)
@@ -78,12 +94,24 @@ impl Delivery for Campaign {
             plan::without_sources(&self.reference, &self.sheet, &self.options, |_| {})?;
         let samples = study.samples.iter().zip(sheet.sets_by_sample());
         let samples: HashMap<_, _> = samples.map(|it| (it.0.name.as_str(), it)).collect();
+        let (keys, common) = (Keys::new(&study, &self.options), common_settings(&study, self)?);
         let check = |folder: &Delivered| {
             let (sample, sets) =
                 samples.get(folder.name).context("the sheet has changed just now")?;
-            self.check_folder(*folder, sample, sets, &study)
+            self.check_folder(*folder, sample, sets, (&keys, &common))
         };
-        parallel::map(found, check).into_iter().collect()
+        let checked = parallel::map(found, check).into_iter().collect::<Result<Vec<_>>>()?;
+        let is_older = |it: &Maker| it.source().is_none() && maker::other_version(it).is_some();
+        let older = found.iter().zip(&checked).filter(|(_, it)| it.as_ref().is_ok_and(is_older));
+        let older = Vec::from_iter(older.map(|(folder, _)| folder.name));
+        if self.options.gvcf && !older.is_empty() {
+            print_line(&format!(
+                "logstep: warning: the delivered gVCFs of {} are of another caller version, and may differ from any that \
+                 this one writes in the output. Move a folder away to have it delivered again",
+                maker::some_of(&older)
+            ));
+        }
+        Ok(checked.into_iter().map(Result::err).collect())
     }
 
     fn former_names(&self, folders: &[PathBuf]) -> Result<Vec<[String; 2]>> {
@@ -100,9 +128,10 @@ impl Delivery for Campaign {
         let (study, options) = (self.study(cx)?, &self.options);
         let sample = study.in_slot(slot, cx)?;
         let compare = || {
-            let old = evidence_that_fits(old, sample, study, self)?;
+            let now = (&Keys::new(study, options), self.common_settings(cx)?);
+            let old = evidence_that_fits(old, sample, now, options)?;
             maker::check(&old.maker, "it", options)?;
-            let new = evidence_in(new, sample, options)?;
+            let (new, _) = evidence_in(new, sample, options)?;
             ensure!(has_same_reads([&old, &new], cx)?, "its reads are not the same");
             Ok(())
         };
@@ -115,30 +144,40 @@ impl Delivery for Campaign {
 }
 
 impl Campaign {
-    /// How a folder differs from what would be delivered for a `sample` that has these `sets` of rows, if it does. It
-    /// fails if those have lost files, since the folder may then be all that is left.
+    /// Those of the plan's study, worked out on first use.
+    fn common_settings(&self, cx: &Context) -> Result<&Provenance> {
+        if let Some(settings) = self.settings_of_folders.get() {
+            return Ok(settings);
+        }
+        let settings = common_settings(self.study(cx)?, self)?;
+        Ok(self.settings_of_folders.get_or_init(|| settings))
+    }
+
+    /// The maker of a folder, or else how it differs from what would be delivered for a `sample` that has these `sets` of
+    /// rows. It fails if those have lost files, since the folder may then be all that is left.
     fn check_folder(
         &self,
         Delivered { name, is_from_saved_work, is_saved }: Delivered,
         sample: &Sample,
         sets: &[RowSet],
-        study: &Study,
-    ) -> Result<Option<String>> {
+        now: (&Keys, &Provenance),
+    ) -> Result<Result<Maker, String>> {
         let (folder, Self { options, folders, .. }) = (self.destination().join(name), self);
-        let evidence = match unless_trouble(evidence_that_fits(&folder, sample, study, self))? {
+        let evidence = match unless_trouble(evidence_that_fits(&folder, sample, now, options))? {
             Ok(evidence) => evidence,
-            Err(difference) => return in_words(Err(difference)),
+            Err(difference) => return Ok(Err(format!("{difference:#}"))),
         };
-        if is_from_saved_work {
-            return Ok(None);
-        } else if let Some(difference) = in_words(maker::check(&evidence.maker, "it", options))? {
-            return Ok(Some(difference));
-        }
-        // Saved work is compared with the folder once it is ready.
-        if is_saved && !sets.is_empty() && RowSet::are_gone(sets, folders)? {
-            return Ok(None);
-        }
-        finished::difference(&evidence, sample, sets, self.project())
+        let difference = if is_from_saved_work {
+            None
+        } else if let Err(why) = maker::check(&evidence.maker, "it", options) {
+            Some(format!("{why:#}"))
+        } else if is_saved && !sets.is_empty() && RowSet::are_gone(sets, folders)? {
+            // Saved work is compared with the folder once it is ready.
+            None
+        } else {
+            finished::difference(&evidence, sample, sets, self.project())?
+        };
+        Ok(difference.map_or(Ok(evidence.maker), Err))
     }
 }
 
@@ -159,11 +198,11 @@ fn in_words(checked: Result<()>) -> Result<Option<String>> {
 /// Each sample whose rows or pinned evidence have had another name in one of some `folders`, with that evidence.
 fn renamed_in<'a>(folders: &[PathBuf], study: &'a Study) -> Result<Vec<(&'a Sample, Candidate)>> {
     let if_readable = |folder: &PathBuf| {
-        let opened = unless_trouble(Catalogue::open(slice::from_ref(folder), None))?;
+        let opened = unless_trouble(Catalogue::open(slice::from_ref(folder)))?;
         Ok(opened.is_ok().then(|| folder.clone()))
     };
     let readable = parallel::map(folders, if_readable).into_iter().filter_map(Result::transpose);
-    let catalogue = Catalogue::open(&readable.collect::<Result<Vec<_>>>()?, None)?;
+    let catalogue = Catalogue::open(&readable.collect::<Result<Vec<_>>>()?)?;
     let renamed = |sample: &'a Sample| {
         let is_renamed =
             move |it: &Candidate| (it.has_id || it.has_same_rows()) && it.sample != sample.name;
@@ -172,39 +211,44 @@ fn renamed_in<'a>(folders: &[PathBuf], study: &'a Study) -> Result<Vec<(&'a Samp
     Ok(study.samples.iter().flat_map(renamed).collect())
 }
 
-/// Everything but its reads and the caller's version that decides a sample's folder.
-fn settings(sample: &Sample, study: &Study, job: &Campaign) -> Result<Provenance> {
-    let options = &job.options;
+/// What decides the files that are made of any sample's evidence.
+fn common_settings(study: &Study, job: &Campaign) -> Result<Provenance> {
+    // The evidence's key has `--keep-alignments`, for just the samples that it bears on.
+    let all = job.settings().into_iter().chain(study.settings()?);
+    let all = all.filter(|it| !it.is_build && it.name != "--keep-alignments");
+    let mut settings = Provenance::from_iter(all.map(|it| (it.name, it.value)));
+    settings.retain(|name, _| !OF_THE_COHORT.contains(&name.as_str()));
+    // Every release's folders have these, even if they are not given.
+    settings.insert("--cram-version".into(), job.options.cram_version.to_string());
+    settings.insert("--diploid-gvcf".into(), job.options.diploid_gvcf.to_string());
+    settings
+        .extend(study.provenance.get(MITOCHONDRION).map(|it| (MITOCHONDRION.into(), it.clone())));
+    Ok(settings)
+}
+
+/// Those, and what the sheet says of one `sample`.
+fn settings(sample: &Sample, common: &Provenance) -> Result<Provenance> {
     let own = [
         ("the sample", sample.name.clone()),
         ("its sex", sample.sex.to_string()),
         (LANES, study::digest(&(&sample.lanes, sample.libraries))?),
-        ("--par", study.describe_par()?),
-        ("--cram", options.cram.to_string()),
-        ("--cram-version", options.cram_version.to_string()),
-        ("--gvcf", options.gvcf.to_string()),
-        ("--diploid-gvcf", options.diploid_gvcf.to_string()),
     ];
-    let mut settings = study.provenance.clone();
-    settings.remove(&digests::evidence().name);
-    settings.extend(own.map(|(name, value)| (name.to_owned(), value)));
-    settings.extend(options.other_bands().map(|it| (GVCF_BANDS.to_owned(), it.to_string())));
-    settings.extend(job.settings_of_commands().into_iter().map(|it| (it.name, it.value)));
-    Ok(settings)
+    Ok(common
+        .clone()
+        .into_iter()
+        .chain(own.map(|(name, value)| (name.to_owned(), value)))
+        .collect())
 }
 
-fn check_settings(folder: &Path, sample: &Sample, study: &Study, job: &Campaign) -> Result<()> {
+/// Fails unless a `folder` has the `new` settings, as far as they are not `in_key`.
+fn check_settings(folder: &Path, new: &Provenance, in_key: impl Fn(&str) -> bool) -> Result<()> {
     let path = folder.join(SETTINGS);
     let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let old: Provenance =
         serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))?;
-    let new = settings(sample, study, job)?;
     let difference = |name: &String| {
-        let [then, now] = [&old, &new].map(|it| it.get(name).map_or("not set", String::as_str));
-        (then != now
-            && (name != TASK_SIZE || job.options.cram)
-            && (name != LANES || sample.pin.is_none()))
-        .then(|| format!("{name} was {then}, and is now {now}"))
+        let [then, now] = [&old, new].map(|it| it.get(name).map_or("not set", String::as_str));
+        (then != now && !in_key(name)).then(|| format!("{name} was {then}, and is now {now}"))
     };
     let names = BTreeSet::from_iter(old.keys().chain(new.keys()));
     let differences = Vec::from_iter(names.into_iter().filter_map(difference));
@@ -212,15 +256,25 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, job: &Campaign)
     Ok(())
 }
 
-/// The evidence of a `sample` in its `folder`, provided that this is of its patient and has the job's settings.
+/// The evidence of a `sample` in its `folder`, provided that this is of its patient, and has the key and the settings
+/// that it would get now.
 fn evidence_that_fits(
     folder: &Path,
     sample: &Sample,
-    study: &Study,
-    job: &Campaign,
+    (keys, common): (&Keys, &Provenance),
+    options: &Options,
 ) -> Result<Candidate> {
-    let evidence = evidence_in(folder, sample, &job.options)?;
-    check_settings(folder, sample, study, job)?;
+    let (evidence, catalogue) = evidence_in(folder, sample, options)?;
+    let made_with = catalogue.head_of(&evidence).made_with();
+    check_settings(folder, &settings(sample, common)?, |name| match name {
+        // Its other files depend on these, even where its evidence would do.
+        TARGETS | MITOCHONDRION => false,
+        LANES => sample.pin.is_some(),
+        _ => made_with.contains_key(name),
+    })?;
+    if let Some(misfit) = keys.misfit(sample, &evidence, &catalogue)? {
+        return Err(misfit.into_difference());
+    }
     ensure!(!evidence.has_other_patient(&sample.patient), "its patient is not the same");
     Ok(evidence)
 }
@@ -256,9 +310,13 @@ fn has_same_reads([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
         || read(old)? == read(new)?)
 }
 
-fn evidence_in(folder: &Path, sample: &Sample, options: &Options) -> Result<Candidate> {
-    let opened = unless_trouble(Catalogue::open(&[folder.to_owned()], None))?;
+fn evidence_in(
+    folder: &Path,
+    sample: &Sample,
+    options: &Options,
+) -> Result<(Candidate, Catalogue)> {
+    let opened = unless_trouble(Catalogue::open(&[folder.to_owned()]))?;
     let catalogue = opened.map_err(|flaw| anyhow!(flaw.root_cause().to_string()))?;
     let found = catalogue.find_by_name(sample, options.cram).pop();
-    found.with_context(|| format!("it has no evidence of sample {}", sample.name))
+    Ok((found.with_context(|| format!("it has no evidence of sample {}", sample.name))?, catalogue))
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use logstep_api::{Changed, parallel};
 
-use super::gone::Project;
+use super::{gone::Project, key::Keys};
 use crate::{
     archive::{Candidate, Catalogue, Comparison, provenance::Recorded, unless_trouble},
     maker,
@@ -25,9 +25,9 @@ pub fn check_samples(
     output: &Path,
     project: Project,
 ) -> Result<()> {
-    let catalogue = unless_trouble(Catalogue::open(&[output.to_owned()], Some(study)))?;
+    let catalogue = unless_trouble(Catalogue::open(&[output.to_owned()]))?;
     let catalogue = catalogue.map_err(|why| Changed(vec![why.root_cause().to_string()]))?;
-    let options = project.options;
+    let (options, keys) = (project.options, Keys::new(study, project.options));
     // An upgrade alone is no change, unless no more is at stake than reading a gVCF again.
     let may_unmix = options.replaces.is_some()
         && !options.mix_callers
@@ -36,6 +36,9 @@ pub fn check_samples(
         let Some(held) = catalogue.find_by_name(sample, options.cram).pop() else {
             return Ok(Some(format!("sample {} is new", sample.name)));
         };
+        if let Some(misfit) = keys.misfit(sample, &held, &catalogue)? {
+            return Ok(Some(misfit.into_difference().to_string()));
+        }
         let may_read_again =
             options.replaces.is_some() && sample.pin.is_none() && held.maker.source().is_some();
         match maker::check(&held.maker, &format!("sample {}", sample.name), options) {
@@ -46,7 +49,9 @@ pub fn check_samples(
     let samples = Vec::from_iter(study.samples.iter().zip(sheet.sets_by_sample()));
     let found = parallel::map_on(THREADS, &samples, check);
     let changes = found.into_iter().filter_map(Result::transpose).collect::<Result<Vec<_>>>();
-    let changes = changes.with_context(|| project.sheet.display().to_string())?;
+    let mut changes = changes.with_context(|| project.sheet.display().to_string())?;
+    // Samples that were made alike differ alike.
+    changes.dedup();
     ensure!(changes.is_empty(), Changed(changes));
     Ok(())
 }

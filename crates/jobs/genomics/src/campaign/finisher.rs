@@ -8,7 +8,7 @@ mod windows;
 
 use anyhow::Context as _;
 use logstep_align::Genome;
-use logstep_api::{Context, Emit, Pairs, Result, Values};
+use logstep_api::{BadGroup, Context, Emit, Pairs, Result, Values};
 
 use self::{
     segments::{Segment, Segments},
@@ -18,6 +18,7 @@ use super::{
     artefact::{Counts, Origin, Piece},
     in_place::{self, Ending, Source},
     joint::{SampleNote, shared_lanes},
+    key,
     outline::{self, Outline},
     reuse,
 };
@@ -114,6 +115,9 @@ impl Finisher<'_> {
         };
         // The launch has checked this, but the one before may have saved more since.
         maker::check(&maker, &format!("the saved work of sample {}", sample.name), options)?;
+        if let Some(why) = key::cut_for(sample, &maker) {
+            return Err(BadGroup { slot, cause: format!("sample {}: {why}", sample.name) }.into());
+        }
         out.emit_ordered(
             &EvidenceKey::Header.encode(),
             column.into(),

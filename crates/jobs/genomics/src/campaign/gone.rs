@@ -218,7 +218,7 @@ impl Project<'_> {
 
     /// Names those beside the output.
     fn kept_folders(&self) -> String {
-        let kept = kept::all_in(&self.options.output.with_file_name(""));
+        let kept = kept::all_in(&self.options.output.with_file_name("")).unwrap_or_default();
         let kept = Vec::from_iter(kept.iter().take(MOST_KEPT).map(shell_word));
         match kept.is_empty() {
             true => String::new(),

@@ -109,7 +109,7 @@ pub fn map(
         next = window + 1;
         chunk.push(window, evidence)
     };
-    let header =
+    let (header, cut_for) =
         read((file.clone(), stamp.bytes), *sex, (reference, study), (crew, cx.threads()), take, cx)
             .with_context(|| format!("cannot take {} for sample {sample}", path.display()))?;
     relay::emit_windows(lane.sample, chunk.bytes(), out)?;
@@ -125,11 +125,13 @@ pub fn map(
             header.sample
         ));
     }
-    relay::note_import(lane.sample, &maker::of_gvcf(&header.source), out)
+    let mut maker = maker::of_gvcf(&header.source);
+    maker.premises.cut_for = cut_for;
+    relay::note_import(lane.sample, &maker, out)
 }
 
 /// Gives `take` each window that the `study` needs of a gVCF `file` of so many `bytes`, whose sample has this `sex`.
-/// See [`import::read`] for the `helpers`.
+/// Also says for which sexes it would be cut short. See [`import::read`] for the `helpers`.
 pub fn read(
     (file, bytes): (impl FileExt + Send + Sync + 'static, u64),
     sex: Sex,
@@ -137,7 +139,7 @@ pub fn read(
     helpers: (&Crew, usize),
     mut take: impl FnMut(u32, &[u8]) -> Result<()> + Send,
     cx: &Context,
-) -> Result<import::Header> {
+) -> Result<(import::Header, Vec<Sex>)> {
     let take_if_needed = |window: u32, evidence: &[u8]| {
         let is_needed =
             study.extent.as_ref().is_none_or(|it| it.keeps(window, import::LONGEST_DELETION));
@@ -147,10 +149,12 @@ pub fn read(
     reader.borrow_from(fastq::source::lender(1, cx));
     let is_plain = reader.format() == Format::Plain;
     let (header, ending) = import::read(reader.into_stream(), reference, helpers, take_if_needed)?;
-    if is_plain {
-        ending.check(&header, sex, reference.0, study)?;
-    }
-    Ok(header)
+    let check =
+        |sex| if is_plain { ending.check(&header, sex, reference.0, study) } else { Ok(()) };
+    check(sex)?;
+    let mut cut_for = vec![Sex::Female, Sex::Male, Sex::Unknown];
+    cut_for.retain(|&other| check(other).is_err());
+    Ok((header, cut_for))
 }
 
 /// Whether the windows from the one before `next` up to a later `window` all lie in one contig. None that has been

@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use logstep_api::{Trust, parallel};
+use logstep_io::fs::unreadable;
 
 use super::{
     gone::{Project, THREADS},
@@ -27,12 +28,17 @@ use crate::{
 pub const INFIX: &str = ".replaced-";
 
 /// Those of any output in a `parent` folder, ascending.
-pub fn all_in(parent: &Path) -> Vec<PathBuf> {
-    let entries = fs::read_dir(parent.join(".")).into_iter().flatten().flatten();
-    let names = entries.map(|it| it.file_name()).filter(|it| it.to_string_lossy().contains(INFIX));
+pub fn all_in(parent: &Path) -> Result<Vec<PathBuf>> {
+    let list = || {
+        fs::read_dir(parent.join("."))?
+            .map(|it| Ok(it?.file_name()))
+            .collect::<io::Result<Vec<_>>>()
+    };
+    let names = if_readable(list().with_context(|| unreadable(parent)))?.unwrap_or_default();
+    let names = names.into_iter().filter(|it| it.to_string_lossy().contains(INFIX));
     let mut kept = Vec::from_iter(names.map(|it| parent.join(it)));
     kept.sort();
-    kept
+    Ok(kept)
 }
 
 /// Refuses any of the `samples` whose rows found more when a kept folder was made, or an output of the [`Lineage`]. An
@@ -42,9 +48,10 @@ pub fn check_none_is_lost(
     candidates: &[Candidates],
     project @ Project { options, .. }: Project,
 ) -> Result<()> {
-    let named = Vec::from_iter(options.reuse.iter().chain([&options.output]));
+    let named = options.reuse.iter().chain([&options.output]).map(|it| Ok((it, beside(it)?)));
+    let named = named.collect::<Result<Vec<_>>>()?;
     let earlier = Lineage::of(options)?.outputs;
-    if earlier.is_empty() && named.iter().all(|it| beside(it).is_empty()) {
+    if earlier.is_empty() && named.iter().all(|(_, kept)| kept.is_empty()) {
         return Ok(());
     }
     let all = samples.iter().zip(sheet.sets_by_sample()).zip(candidates);
@@ -54,16 +61,18 @@ pub fn check_none_is_lost(
         let rest = all.iter().filter(|(_, candidates)| !candidates.all.iter().any(is_word));
         Vec::from_iter(rest.map(|((sample, sets), _)| (*sample, &sets[..])))
     };
-    for output in named {
+    for (output, kept) in named {
         let samples = without_word_in(&|it| it == output);
-        beside(output).iter().try_for_each(|it| check_folder(it, &samples, project))?;
+        kept.iter().try_for_each(|it| check_folder(it, &samples, project))?;
     }
     let samples = without_word_in(&|_| true);
     for output in earlier {
-        beside(&output).iter().try_for_each(|it| check_folder(it, &samples, project))?;
+        beside(&output)?.iter().try_for_each(|it| check_folder(it, &samples, project))?;
         if if_readable(Manifest::is_in(&output))? == Some(true) {
             check_folder(&output, &samples, project)?;
-        } else if matches!(output.try_exists(), Ok(true)) {
+        } else if if_readable(output.try_exists().with_context(|| unreadable(&output)))?
+            == Some(true)
+        {
             let check = |it: &(&Sample, _)| check_folder(&output.join(&it.0.name), &[*it], project);
             parallel::map_on(THREADS, &samples, check).into_iter().collect::<Result<()>>()?;
         }
@@ -77,7 +86,7 @@ fn check_folder(
     samples: &[(&Sample, &[RowSet])],
     project: Project,
 ) -> Result<()> {
-    let open = || if_readable(Catalogue::open(slice::from_ref(folder), None));
+    let open = || if_readable(Catalogue::open(slice::from_ref(folder)));
     let Some(catalogue) = (if samples.is_empty() { None } else { open()? }) else { return Ok(()) };
     let check = |&(sample, sets): &(&Sample, &[RowSet])| {
         check_against(&catalogue.find(sample, false), (&sample.name, sets), project)
@@ -110,12 +119,12 @@ fn check_against(
 }
 
 /// Those of one `output`.
-fn beside(output: &Path) -> Vec<PathBuf> {
+fn beside(output: &Path) -> Result<Vec<PathBuf>> {
     let real = logstep_io::fs::resolve(output).unwrap_or_else(|_| output.to_owned());
     let (prefix, mut kept) =
-        (format!("{}{INFIX}", real.display()), all_in(&real.with_file_name("")));
+        (format!("{}{INFIX}", real.display()), all_in(&real.with_file_name(""))?);
     kept.retain(|it| it.to_string_lossy().starts_with(&prefix));
-    kept
+    Ok(kept)
 }
 
 /// The user has not named such a folder, so one that is damaged or closed to them says nothing.

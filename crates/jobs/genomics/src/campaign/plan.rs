@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_align::{AltContigs, Genome};
+use logstep_align::{AltContigs, Genome, IndexKind};
 use logstep_api::{Input, Layout, Plan, Setting, Source, parallel};
 use logstep_io::fs::unreadable;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Caller, Campaign, finished,
     gone::Project,
-    imports, kept,
+    imports, kept, key,
     reuse::{self, Candidates},
     work::Rows,
 };
@@ -43,6 +43,8 @@ struct Rest {
     have_fastq: Vec<bool>,
     /// What the planner's `$PATH` has for each command of `--each`.
     programs: Vec<Vec<PathBuf>>,
+    /// See [`study::Karyotype::chosen_sex_chromosomes`].
+    sex_chromosomes: Option<String>,
 }
 
 /// The folders that the job delivers for the samples in `own` are not reused. `saved` is the data of the last launch's
@@ -67,7 +69,7 @@ pub fn make(
         if is_gone { &mut gone } else { &mut left.reuse }.push(output.clone());
     }
     let outputs = reuse::Outputs::open(&study, &left, own)?;
-    let mut candidates = outputs.find(&mut study.samples)?;
+    let mut candidates = outputs.find(&mut study)?;
     if let Some(saved) = saved.filter(|_| may_lack_outputs) {
         add_saved_candidates(saved, &gone, (&mut study, &mut candidates), options)?;
     }
@@ -92,6 +94,7 @@ pub fn make(
         given_sites: study.given_sites.clone(),
         sharing: study.sharing,
         programs: programs.to_vec(),
+        sex_chromosomes: study.karyotype.chosen_sex_chromosomes.clone(),
         have_fastq: study.samples.iter().map(|it| it.has_fastq).collect(),
     };
 
@@ -179,7 +182,9 @@ pub fn has_lost_own_output(saved: &[u8], options: &Options) -> Result<bool> {
 
 /// The study in a plan's `data`.
 pub fn study_in(data: &[u8]) -> Result<Study> {
-    let (mut study, Rest { pins, given_sites, sharing, have_fastq, .. }) = decode(data)?;
+    let (mut study, Rest { pins, given_sites, sharing, have_fastq, sex_chromosomes, .. }) =
+        decode(data)?;
+    study.karyotype.chosen_sex_chromosomes = sex_chromosomes;
     (study.given_sites, study.sharing) = (given_sites, sharing);
     study.samples.iter_mut().zip(pins).for_each(|(sample, pin)| sample.pin = pin);
     study.samples.iter_mut().zip(have_fastq).for_each(|(sample, has)| sample.has_fastq = has);
@@ -198,8 +203,8 @@ pub fn dropped_in(data: &[u8]) -> Result<usize> {
 
 fn decode(data: &[u8]) -> Result<(Study, Rest)> {
     let ((_, _, study), rest) = postcard::take_from_bytes::<(&[u8], &[u8], _)>(data)?;
-    // The plans of earlier releases have no pins.
-    Ok((study, postcard::from_bytes(rest).unwrap_or_default()))
+    // 4d26361e's plans lack the last field, for which a zero stands, and those before it have none of them.
+    Ok((study, postcard::from_bytes(&[rest, &[0]].concat()).unwrap_or_default()))
 }
 
 /// The rows of a `sample` that may be reused. Its item does without them, since an edit of the sheet may
@@ -269,6 +274,9 @@ pub fn without_sources(
     let second_copies = study.shun_second_copies(roles.unlisted(&genome))?;
     let novelties = super::novelties::of(&study, second_copies.as_ref());
     inputs.extend(second_copies);
+    if !aligns_any(&sheet, options) {
+        do_without_index(&mut inputs, reference)?;
+    }
 
     let shared = sharing.files(reference, study.index_kind);
     let mut checksums = manifest.map(|it| it.checksums(reference)).unwrap_or_default();
@@ -294,6 +302,20 @@ pub fn without_sources(
     Ok((plan, sheet, study))
 }
 
+fn aligns_any(sheet: &Sheet, options: &Options) -> bool {
+    sheet.rows.iter().any(|it| it.is_fastq() || !it.is_gvcf() && !options.keep_alignments)
+}
+
+/// Leaves the letters of `reference` as all that tasks depend on of it, from whichever of its files they come.
+fn do_without_index(inputs: &mut Vec<Input>, reference: &Path) -> Result<()> {
+    inputs.retain(|it| !key::OF_ALIGNER.contains(&it.name.as_str()));
+    inputs.extend(key::OF_ALIGNER.map(Input::unused));
+    let reference = std::path::absolute(reference)?;
+    let files = index::files(&reference, IndexKind::Fast).into_iter().chain([reference]);
+    inputs.extend(files.map(|it| Input::unused(&it.display().to_string())));
+    Ok(())
+}
+
 /// What a campaign takes of its reference.
 struct Reference {
     genome: Genome,
@@ -307,8 +329,7 @@ struct Reference {
 impl Reference {
     /// It needs an index only if the `sheet` has reads to align.
     fn open(path: &Path, sheet: &Sheet, options: &Options) -> Result<Self> {
-        let is_aligned = |it: &Row| it.is_fastq() || !it.is_gvcf() && !options.keep_alignments;
-        let has_reads = sheet.rows.iter().any(is_aligned);
+        let has_reads = aligns_any(sheet, options);
         if !has_reads && !index::is_indexed(path)? {
             let Unindexed { genome, roles, digest } = Unindexed::read(path)?;
             let inputs = vec![reference_input(genome.size(), &digest)];
@@ -317,7 +338,7 @@ impl Reference {
         let (manifest, genome) = (index::check(path)?, Genome::read(path)?);
         let roles = manifest.roles(path, &genome)?;
         let inputs = evidence_inputs(&manifest, &roles.listed, options.caller)?;
-        // Saved work depends on what is shared, and a sheet of evidence may yet be given reads.
+        // The output names the arrays that the index knows, if its samples were aligned.
         let aligns_nothing = !has_reads && !sheet.rows.is_empty();
         let sharing = if aligns_nothing { Sharing::Letters } else { Sharing::Index };
         Ok(Self { genome, roles, inputs, sharing, manifest: Some(manifest) })

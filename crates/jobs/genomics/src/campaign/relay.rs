@@ -48,6 +48,9 @@ const CRAM: u64 = ORIGIN + 1;
 /// That of the [`Maker`] of a gVCF that this job has read.
 const IMPORT: u64 = CRAM + 1;
 
+/// That of the version of `--input-reference`, if a task has taken the user's word for it.
+const INPUT_REFERENCE: u64 = IMPORT + 1;
+
 /// Those of a reused sample's [`Piece::Stretches`] and [`Piece::InPlace`].
 const STRETCHES: u64 = 1 << 8;
 const IN_PLACE: u64 = STRETCHES + 1;
@@ -114,6 +117,11 @@ pub fn emit_windows(sample: u32, chunk: &[u8], out: &mut dyn Emit) -> Result<()>
 /// Says that the sample's evidence is of a gVCF that has this `maker`.
 pub fn note_import(sample: u32, maker: &Maker, out: &mut dyn Emit) -> Result<()> {
     out.emit_ordered(&ReadKey::Tally { sample }.encode(), IMPORT, &postcard::to_stdvec(maker)?)
+}
+
+/// Says that the sample's reads depend on this `version` of `--input-reference`.
+pub fn note_input_reference(sample: u32, version: &str, out: &mut dyn Emit) -> Result<()> {
+    out.emit_ordered(&ReadKey::Tally { sample }.encode(), INPUT_REFERENCE, version.as_bytes())
 }
 
 /// The map task of a sample that is reused, for the whole genome or an `extent` of it. It has emitted the contents of
@@ -201,6 +209,9 @@ pub fn sum_tallies(
                 artefact.add(Piece::Reused, &[], out)?;
             }
             IMPORT => origin.maker = postcard::from_bytes(pair.value)?,
+            INPUT_REFERENCE => {
+                origin.maker.premises.input_reference = Some(str::from_utf8(pair.value)?.into());
+            }
             SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
             NOTE => lanes.add_note(postcard::from_bytes(pair.value)?),
             MARKS.. => lanes.add_mark(postcard::from_bytes(pair.value)?),

@@ -10,11 +10,18 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use logstep_api::{BadGroup, Context, Damage, Trust, print_line};
 use serde::{Deserialize, Serialize};
 
-use super::{gone::Project, plan, replaced::Suspects, reused_folders, work::Rows};
+use super::{
+    gone::Project,
+    key::{Keys, Misfit},
+    plan,
+    replaced::Suspects,
+    reused_folders,
+    work::Rows,
+};
 use crate::{
     Options,
     archive::{
@@ -32,8 +39,6 @@ pub struct Outputs<'a> {
     options: &'a Options,
     named: Catalogue,
     replaced: Option<Catalogue>,
-    /// How the options or the reference differ from those of that one, if they do.
-    misfit: Option<String>,
     /// How many files each sample of that one had, if it has lost its manifest.
     unlisted: BTreeMap<String, usize>,
 }
@@ -50,52 +55,49 @@ pub struct Candidates {
 }
 
 impl<'a> Outputs<'a> {
-    /// An output that the user has named must fit, but for its targets. The one that is replaced need not.
     pub fn open(study: &Study, options: &'a Options, own: &BTreeSet<String>) -> Result<Self> {
         let outputs = reused_folders::outputs_to_reuse(study, options, own)?;
-        let named = Catalogue::open_for_any_targets(&outputs, study)?;
-        let open = |study| unless_trouble(Catalogue::open(options.replaces.as_slice(), study));
-        let (replaced, misfit) = match open(Some(study))? {
-            Ok(replaced) => (Some(replaced), None),
-            Err(why) => (open(None)?.ok(), Some(why.root_cause().to_string())),
-        };
+        let named = Catalogue::open(&outputs)?;
+        let replaced = unless_trouble(Catalogue::open(options.replaces.as_slice()))?.ok();
         let unlisted = match (&options.replaces, &replaced) {
             (Some(output), None) => Recorded::read(output)?.counts_of_files(),
             _ => BTreeMap::new(),
         };
-        Ok(Self { options, named, replaced, misfit, unlisted })
+        Ok(Self { options, named, replaced, unlisted })
     }
 
     /// The candidates of each sample. One that names its evidence gets the paths, libraries and lanes of that.
-    pub fn find(&self, samples: &mut [Sample]) -> Result<Vec<Candidates>> {
+    pub fn find(&self, study: &mut Study) -> Result<Vec<Candidates>> {
         let Options { cram, ref reuse, .. } = *self.options;
-        let (mut all, mut unused, mut passed_over) = (Vec::new(), Vec::from_iter(reuse), None);
-        let suspects = Suspects::read(self.options);
-        for sample in samples {
+        for sample in &mut study.samples {
             Catalogue::describe_pinned(self.replaced.iter().chain([&self.named]), sample, cram);
-            let named = self.named.find(sample, cram);
+        }
+        let (mut all, mut unused, mut passed_over) = (Vec::new(), Vec::from_iter(reuse), None);
+        let (suspects, keys) = (Suspects::read(self.options), Keys::new(study, self.options));
+        for sample in &study.samples {
+            let (named, objection) =
+                self.judge_named(sample, self.named.find(sample, cram), &keys)?;
             for candidate in named.iter().filter(|it| !it.lacks_cram && it.unfit.is_none()) {
                 self.check_maker(sample, candidate)?;
                 unused.retain(|&output| !candidate.archived.output.starts_with(output));
             }
-            let mut own = self.replaced.as_ref().map_or(Vec::new(), |it| it.find(sample, cram));
-            let other_maker = own.iter().find_map(|it| self.check_maker(sample, it).err());
-            let other_maker = other_maker.map(|why| why.to_string());
-            passed_over = passed_over.or(other_maker.clone().filter(|_| sample.pin.is_none()));
-            let unfit = self.misfit.clone().or(other_maker);
-            own.iter_mut().for_each(|it| (it.is_own, it.unfit) = (true, unfit.clone()));
-            let mut found = [own, named].concat();
-            for candidate in
-                found.iter_mut().filter(|it| sample.pin.is_none() && it.unfit.is_none())
-            {
-                candidate.unfit = candidate
-                    .maker
-                    .other_alignments(self.options.keep_alignments && !sample.has_fastq);
+            let mut found = Vec::new();
+            if let Some(replaced) = &self.replaced {
+                found = replaced.find(sample, cram);
+                for own in &mut found {
+                    let other_maker =
+                        self.check_maker(sample, own).err().map(|why| why.to_string());
+                    passed_over =
+                        passed_over.or(other_maker.clone().filter(|_| sample.pin.is_none()));
+                    let misfit = keys.misfit(sample, own, replaced)?.map(|it| it.to_string());
+                    (own.is_own, own.unfit) = (true, misfit.or(other_maker));
+                }
             }
+            found.extend(named);
             if found.iter().all(|it| it.unfit.is_some()) {
-                check_none_is_too_narrow(
-                    found.iter().chain(&self.named.find_by_name(sample, cram)),
-                )?;
+                let namesakes =
+                    self.judge_named(sample, self.named.find_by_name(sample, cram), &keys)?;
+                objection.or(namesakes.1).map_or(Ok(()), Err)?;
             }
             // Only a file that has the sample's name can be linked.
             let is_renamed = |it: &Candidate| sample.pin.is_some() && it.sample != sample.name;
@@ -123,6 +125,28 @@ impl<'a> Outputs<'a> {
     /// The names of the samples that they have.
     pub fn names(&self) -> HashSet<&str> {
         self.replaced.iter().chain([&self.named]).flat_map(Catalogue::names).collect()
+    }
+
+    /// Says which of some `candidates` of `--reuse` are unfit. One with other settings is refused. The error is for one that
+    /// may be passed over only if another folder has the `sample`.
+    fn judge_named(
+        &self,
+        sample: &Sample,
+        mut candidates: Vec<Candidate>,
+        keys: &Keys,
+    ) -> Result<(Vec<Candidate>, Option<anyhow::Error>)> {
+        let mut objection = None;
+        for candidate in &mut candidates {
+            let Some(misfit) = keys.misfit(sample, candidate, &self.named)? else { continue };
+            let refusal = anyhow!("--reuse {}: {misfit}", candidate.archived.output.display());
+            match misfit {
+                Misfit::Settings(_) => return Err(refusal),
+                Misfit::Extent(_) => objection = objection.or(Some(refusal)),
+                Misfit::Premise(_) => {}
+            }
+            candidate.unfit = Some(misfit.to_string());
+        }
+        Ok((candidates, objection))
     }
 
     fn check_maker(&self, sample: &Sample, candidate: &Candidate) -> Result<()> {
@@ -241,15 +265,6 @@ impl Candidates {
     }
 }
 
-/// A folder of `--reuse` whose targets are too narrow is passed over only where another has the sample.
-fn check_none_is_too_narrow<'a>(all: impl Iterator<Item = &'a Candidate>) -> Result<()> {
-    let mut named = all.filter(|it| !it.is_own);
-    match named.find_map(|it| Some((&it.archived.output, it.unfit.as_ref()?))) {
-        Some((output, why)) => bail!("--reuse {}: {why}", output.display()),
-        None => Ok(()),
-    }
-}
-
 /// Compares a `candidate` with the `files` of some `sets` of rows, or only counts them if its evidence is damaged.
 pub fn compare_despite_damage(
     candidate: &Candidate,
@@ -270,7 +285,8 @@ fn warn_of_unused(sample: &str, compared: &[(&Candidate, Comparison)]) {
     let Some((candidate, comparison)) = same.or(compared.first()) else { return };
     let why = match comparison {
         // `--overwrite` has said why, once for all samples.
-        Comparison::Same { .. } if candidate.unfit.is_some() => return,
+        Comparison::Same { .. } if candidate.unfit.is_some() && candidate.is_own => return,
+        Comparison::Same { .. } if let Some(why) = &candidate.unfit => why,
         Comparison::Same { has_same_libraries: false, .. } => "that was made with other libraries",
         _ if candidate.stands_for(*comparison) => "its files there are lost or damaged",
         Comparison::Same { .. } => {

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::Result;
 
+use super::key::Keys;
 use crate::{
     Options,
     archive::folders::delivered_in,
@@ -25,11 +26,11 @@ pub fn outputs_to_reuse(
     let is_read = |it: &&Sample| it.pin.is_none() && own.contains(&it.name);
     let own =
         HashSet::<_>::from_iter(study.samples.iter().filter(is_read).map(|it| it.name.as_str()));
-    let mut outputs = Vec::new();
+    let (mut outputs, keys) = (Vec::new(), Keys::new(study, options));
     for named in &options.reuse {
         let is_destination = is_destination(named, options);
         let is_own = |name: &str| is_destination && own.contains(name);
-        match delivered_in(named, &samples, Some(study), &is_own)? {
+        match delivered_in(named, &samples, &|it| keys.may_fit(it), &is_own)? {
             folders if folders.is_empty() && !is_destination => outputs.push(named.clone()),
             folders => outputs.extend(folders),
         }

@@ -17,6 +17,9 @@ use crate::{
     sheet::Sex,
 };
 
+/// The name under which a study's provenance has the user's choice of one.
+pub const MITOCHONDRION: &str = "the choice of a mitochondrion in the reference's .roles file";
+
 /// Where the reference's sex chromosomes and mitochondrion lie.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Karyotype {
@@ -30,9 +33,9 @@ pub struct Karyotype {
     /// Whether `--par` or the user's choice of X and Y has changed those.
     #[serde(skip)]
     pub(super) owes_par_on_y: bool,
-    /// The names of X and Y, if the user has overruled either.
+    /// The names of X and Y, if the user has overruled either. A plan stores it after the study.
     #[serde(skip)]
-    pub(super) chosen_sex_chromosomes: Option<String>,
+    pub chosen_sex_chromosomes: Option<String>,
     #[serde(skip)]
     is_mitochondrion_chosen: bool,
     mitochondrion: Range<u64>,
@@ -140,8 +143,7 @@ impl Karyotype {
 
     /// The mitochondrion's reads are weighed otherwise. So evidence depends on the user's choice of one, if there is any.
     pub fn chosen_mitochondrion(&self, genome: &Genome) -> Option<Input> {
-        let name = "the choice of a mitochondrion in the reference's .roles file";
-        let chosen = || Input::of_all_tasks(name, name_of(genome, &self.mitochondrion));
+        let chosen = || Input::of_all_tasks(MITOCHONDRION, name_of(genome, &self.mitochondrion));
         self.is_mitochondrion_chosen.then(chosen)
     }
 

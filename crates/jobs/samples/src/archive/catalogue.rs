@@ -25,15 +25,6 @@ use crate::{
 /// A message names so many of a sample's files.
 const MOST_NAMED: usize = 24;
 
-/// What a campaign asks of the evidence that it reuses.
-pub trait Demands: Sync {
-    /// Fails unless the evidence of a `manifest` holds all that a run from scratch would make.
-    fn check(&self, manifest: &Manifest) -> Result<()>;
-
-    /// The same, if the campaign had the manifest's targets.
-    fn check_but_for_targets(&self, manifest: &Manifest) -> Result<()>;
-}
-
 /// The samples of some earlier outputs.
 pub struct Catalogue {
     entries: Vec<(PathBuf, Entry, Maker)>,
@@ -42,8 +33,6 @@ pub struct Catalogue {
     by_name: HashMap<String, Vec<usize>>,
     /// Each output's manifest, without its samples. Those that are alike share one.
     heads: HashMap<PathBuf, Arc<Manifest>>,
-    /// Why some outputs do not fit.
-    misfits: HashMap<PathBuf, String>,
 }
 
 /// A sample's evidence in an earlier output.
@@ -93,40 +82,21 @@ pub(super) enum Likeness {
 }
 
 impl Catalogue {
-    /// Fails if any of the `outputs` does not fit the `study`, if there is one.
-    pub fn open(outputs: &[PathBuf], study: Option<&dyn Demands>) -> Result<Self> {
-        Self::open_if(outputs, |it| study.map_or(Ok(()), |study| study.check(it)).map(|()| None))
-    }
-
-    /// The same, but an output may lack some of the study's targets. Its samples are then [unfit](Candidate::unfit).
-    pub fn open_for_any_targets(outputs: &[PathBuf], study: &dyn Demands) -> Result<Self> {
-        Self::open_if(outputs, |manifest| match study.check(manifest) {
-            Ok(()) => Ok(None),
-            Err(why) if study.check_but_for_targets(manifest).is_ok() => Ok(Some(why.to_string())),
-            Err(why) => Err(why),
-        })
-    }
-
-    /// Fails if `misfit_of` does for any of the `outputs`.
-    fn open_if(
-        outputs: &[PathBuf],
-        misfit_of: impl Fn(&Manifest) -> Result<Option<String>> + Sync,
-    ) -> Result<Self> {
+    /// Reads the manifests of those `outputs`.
+    pub fn open(outputs: &[PathBuf]) -> Result<Self> {
         let distinct = Mutex::new(HashMap::new());
         let read = |output: &PathBuf| {
             let mut manifest = Manifest::read(output)?;
-            let (misfit, samples) = (misfit_of(&manifest)?, manifest.take_samples());
+            let samples = manifest.take_samples();
             let mut distinct = distinct.lock().unwrap_or_else(PoisonError::into_inner);
             let head =
                 distinct.entry(manifest.made_with().clone()).or_insert_with(|| Arc::new(manifest));
-            anyhow::Ok((head.clone(), misfit, samples))
+            anyhow::Ok((head.clone(), samples))
         };
-        let (mut entries, mut heads, mut misfits) = (Vec::new(), HashMap::new(), HashMap::new());
+        let (mut entries, mut heads) = (Vec::new(), HashMap::new());
         for (output, read) in outputs.iter().zip(parallel::map(outputs, read)) {
-            let (head, misfit, samples) =
-                read.with_context(|| format!("--reuse {}", output.display()))?;
+            let (head, samples) = read.with_context(|| format!("--reuse {}", output.display()))?;
             heads.insert(output.clone(), head);
-            misfits.extend(misfit.map(|why| (output.clone(), why)));
             entries.extend(samples.map(|(entry, maker)| (output.clone(), entry, maker)));
         }
         let (mut by_id, mut by_paths, mut by_name) =
@@ -138,7 +108,7 @@ impl Catalogue {
             entry.ids().for_each(|id| by_id.entry(id).or_default().push(index));
             by_name.entry(entry.sample.clone()).or_default().push(index);
         }
-        Ok(Self { entries, by_id, by_paths, by_name, heads, misfits })
+        Ok(Self { entries, by_id, by_paths, by_name, heads })
     }
 
     /// All that may be the evidence of `sample`, in the order of the outputs.
@@ -196,12 +166,22 @@ impl Catalogue {
             }
             _ => false,
         };
-        let [own_head, their_head] = [part, whole].map(|it| &self.heads[&it.archived.output]);
+        let [own_head, their_head] = [part, whole].map(|it| self.head_of(it));
         own.ids().any(|id| theirs.receipt.id().is_ok_and(|it| it == id))
             || their_head.is_wider_than(own_head)
                 && (&part.maker.evidence, own.libraries)
                     == (&whole.maker.evidence, theirs.libraries)
                 && has_same_files()
+    }
+
+    /// What the output of one of its candidates says of all its samples.
+    pub fn head_of(&self, candidate: &Candidate) -> &Manifest {
+        &self.heads[&candidate.archived.output]
+    }
+
+    /// That, and the maker, of each of its samples.
+    pub fn makers(&self) -> impl Iterator<Item = (&Manifest, &Maker)> {
+        self.entries.iter().map(|(output, _, maker)| (&*self.heads[output], maker))
     }
 
     /// The digest of the absolute paths in the rows that one of its candidates was made from.
@@ -256,7 +236,6 @@ impl Catalogue {
                 .as_ref()
                 .filter(|it| needs_cram && *name == sample.name && it.read_groups == sample.lanes)
                 .filter(|it| it.version == sample.cram_version && it.checksums.is_some());
-            let unfit = self.misfits.get(output).cloned();
             let (output, receipt) = (output.into(), receipt.clone());
             let archived = Archived { output, receipt, cram: cram.and_then(|it| it.checksums) };
             Candidate {
@@ -267,7 +246,7 @@ impl Catalogue {
                 is_own: false,
                 maker: Maker { cram: cram.and(maker.cram.clone()), ..maker.clone() },
                 lacks_cram: needs_cram && cram.is_none(),
-                unfit,
+                unfit: None,
                 likeness,
                 has_same_libraries: *libraries == sample.libraries,
                 has_libraries: libraries.is_some(),

@@ -10,14 +10,14 @@ use anyhow::{Context as _, Result, ensure};
 use logstep_api::{EVIDENCE_MANIFEST, checksums::LIST, parallel};
 use logstep_io::fs::{if_present, unreadable};
 
-use super::{Catalogue, Demands, FOLDER, Manifest, unless_trouble};
+use super::{Catalogue, FOLDER, Manifest, unless_trouble};
 use crate::sheet::is_absence;
 
 /// Those for `logstep pin`, which looks for the `samples` of these names.
 pub fn all_in(reuse: &[PathBuf], samples: &HashSet<&str>) -> Result<Vec<PathBuf>> {
     let mut outputs = Vec::new();
     for named in reuse {
-        let folders = delivered_in(named, samples, None, &|_| false)?;
+        let folders = delivered_in(named, samples, &|_| true, &|_| false)?;
         // A job may have made its destination, and delivered nothing yet.
         let is_empty = matches!(named.try_exists(), Ok(true))
             && names_in(named).is_ok_and(|all| all.iter().all(|it| it.starts_with('.')));
@@ -29,11 +29,11 @@ pub fn all_in(reuse: &[PathBuf], samples: &HashSet<&str>) -> Result<Vec<PathBuf>
 }
 
 /// The delivered folders in one that is `named`, unless that is an output. One that has the name of none of the `samples`
-/// may be of one that has been renamed, and counts if it fits the `study`.
+/// may be of one that has been renamed, and counts if it `fits`.
 pub fn delivered_in(
     named: &Path,
     samples: &HashSet<&str>,
-    study: Option<&dyn Demands>,
+    fits: &(dyn Fn(&Catalogue) -> bool + Sync),
     is_own: &(dyn Fn(&str) -> bool + Sync),
 ) -> Result<Vec<PathBuf>> {
     if Manifest::is_in(named)? {
@@ -58,8 +58,9 @@ pub fn delivered_in(
         if !is_delivered && is_in_sheet {
             check_is_no_remnant(&folder)?;
         }
-        let fits = || unless_trouble(Catalogue::open(std::slice::from_ref(&folder), study));
-        anyhow::Ok((is_delivered && (is_in_sheet || fits()?.is_ok())).then_some(folder))
+        let open = || unless_trouble(Catalogue::open(std::slice::from_ref(&folder)));
+        let counts = is_delivered && (is_in_sheet || open()?.is_ok_and(|it| fits(&it)));
+        anyhow::Ok(counts.then_some(folder))
     };
     parallel::map(&names, if_wanted).into_iter().filter_map(Result::transpose).collect()
 }

@@ -1,10 +1,12 @@
-//! Which build has made a sample's evidence.
+//! Which build has made a sample's evidence, and what it has taken for granted.
 
 use logstep_api::Setting;
 use serde::{Deserialize, Serialize};
 
+use crate::sheet::Sex;
+
 /// Evidence that comes from a gVCF has this, its caller's name and [`READ_BY`] before its digest.
-pub const OF_GVCF: &str = "gvcf:";
+const OF_GVCF: &str = "gvcf:";
 
 /// No caller's name has this in it.
 const READ_BY: &str = " read by ";
@@ -16,7 +18,8 @@ const FIRST_IMPORTER: &str = "45945bcef3cf59c9";
 pub const OF_KEPT: &str = "kept:";
 
 /// The digests of the build that has aligned a sample. They stay with it through any number of reuses.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Stored", into = "Stored")]
 pub struct Maker {
     /// That of the code that has aligned and weighed the reads.
     pub evidence: String,
@@ -24,13 +27,56 @@ pub struct Maker {
     pub cram: Option<String>,
     /// Whether the windows are still as it has coded them in [`format_1`](super::format_1).
     pub has_format_1: bool,
+    /// What it has taken for granted of this sample's files.
+    pub premises: Premises,
+}
+
+/// What some samples' evidence depends on and others' does not, as only the reading of their files can tell.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Premises {
+    /// The size and the checksum of `--input-reference`, if its letters were taken on the user's word.
+    pub input_reference: Option<String>,
+    /// The sexes for which its plain gVCF would be cut short.
+    pub cut_for: Vec<Sex>,
+}
+
+/// A maker in the layout that all releases have saved. Any premises are a second line of its first text.
+#[derive(Serialize, Deserialize)]
+struct Stored(String, Option<String>, bool);
+
+impl Premises {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl From<Maker> for Stored {
+    fn from(Maker { evidence, cram, has_format_1, premises }: Maker) -> Self {
+        let text = match premises.is_empty() {
+            true => evidence,
+            false => format!("{evidence}\n{}", serde_json::json!(premises)),
+        };
+        Self(text, cram, has_format_1)
+    }
+}
+
+impl TryFrom<Stored> for Maker {
+    type Error = serde_json::Error;
+
+    fn try_from(Stored(text, cram, has_format_1): Stored) -> serde_json::Result<Self> {
+        let (evidence, premises) = text.split_once('\n').unwrap_or((&text, "{}"));
+        let premises = serde_json::from_str(premises)?;
+        Ok(Self { evidence: evidence.to_owned(), cram, has_format_1, premises })
+    }
 }
 
 impl Maker {
     /// The build with this `digest`, as the reader of a gVCF that the caller `source` has written.
     pub fn of_gvcf(source: &str, digest: &str) -> Self {
         let evidence = format!("{OF_GVCF}{source}{READ_BY}{digest}");
-        Self { evidence, cram: None, has_format_1: false }
+        Self { evidence, ..Self::default() }
     }
 
     /// That caller, if the evidence comes from a gVCF.
@@ -54,13 +100,6 @@ impl Maker {
         self.evidence.starts_with(OF_KEPT)
     }
 
-    /// Why its evidence cannot stand for files whose alignments `are_kept` now, or are not.
-    pub fn other_alignments(&self, are_kept: bool) -> Option<String> {
-        let (then, now) = if are_kept { ("without", "given") } else { ("with", "not given") };
-        (self.source().is_none() && self.has_kept_alignments() != are_kept)
-            .then(|| format!("it was made {then} --keep-alignments, which is {now} now"))
-    }
-
     /// The build that has these among its settings.
     pub fn of_settings(settings: &[Setting]) -> Self {
         let digest = |code| {
@@ -70,7 +109,7 @@ impl Maker {
         Self {
             evidence: digest("evidence").unwrap_or_default(),
             cram: digest("cram"),
-            has_format_1: false,
+            ..Self::default()
         }
     }
 }

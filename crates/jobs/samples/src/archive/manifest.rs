@@ -10,7 +10,7 @@ use logstep_api::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Extent, Maker, Receipt,
+    Extent, Maker, Premises, Receipt,
     cram_files::{self, Checksums},
     format_1,
 };
@@ -54,6 +54,8 @@ pub(super) struct Entry {
     /// The evidence digest of the build that aligned it. Without one, it is that in `made_with`.
     #[serde(skip_serializing_if = "Option::is_none")]
     made_by: Option<String>,
+    #[serde(default, skip_serializing_if = "Premises::is_empty")]
+    premises: Premises,
     /// The id that the sheet gave, if narrower targets or a later format have made other evidence of that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     derived_from: Option<String>,
@@ -119,6 +121,7 @@ impl Manifest {
             paths: sample.paths,
             libraries: sample.libraries,
             made_by: Some(maker.evidence),
+            premises: maker.premises,
             derived_from: sample.pin.map(|id| id.to_string()).filter(|id| id != receipt.checksum()),
             cram: maker.cram.map(|digest| CramEntry {
                 read_groups: sample.lanes.clone(),
@@ -142,12 +145,6 @@ impl Manifest {
     /// The windows that its evidence has, if that was made with targets and says which.
     pub fn windows(&self) -> Option<&Extent> {
         self.windows.as_ref()
-    }
-
-    /// Whether each sample's maker starts with one of these `kinds`.
-    pub fn are_all_made_by(&self, kinds: &[&str]) -> bool {
-        let is_of_one = |maker: &String| kinds.iter().any(|it| maker.starts_with(it));
-        self.samples.iter().all(|it| it.made_by.as_ref().is_some_and(is_of_one))
     }
 
     /// Whether a `folder` has one.
@@ -248,7 +245,8 @@ impl Manifest {
         std::mem::take(&mut self.samples).into_iter().map(move |entry| {
             let evidence = entry.made_by.clone().unwrap_or_else(|| usual.clone());
             let cram = entry.cram.as_ref().map(|it| it.digest.clone());
-            (entry, Maker { evidence, cram, has_format_1 })
+            let premises = entry.premises.clone();
+            (entry, Maker { evidence, cram, has_format_1, premises })
         })
     }
 }

@@ -8,7 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Trust, parallel};
+use logstep_api::{Trust, checksums::LIST, parallel};
+use logstep_io::fs::{if_present, unreadable};
 
 use super::Given;
 use crate::{
@@ -43,6 +44,8 @@ pub(super) struct Lookup {
     reads: HashMap<PathBuf, HashMap<String, u64>>,
     /// The folder in which each was made, and the one in which it lies now, as far as its provenance says.
     moves: HashMap<PathBuf, OnceLock<Option<[PathBuf; 2]>>>,
+    /// Those of the samples that are wanted.
+    names: HashSet<String>,
     only_gone: bool,
     names_files: bool,
 }
@@ -108,12 +111,13 @@ impl Lookup {
     ) -> Result<Self> {
         let names = HashSet::from_iter(wanted.iter().flat_map(|it| [it.name(), it.was()]));
         let folders = folders::all_in(reuse, &names)?;
-        let catalogue = Catalogue::open(&folders, None)?;
+        let catalogue = Catalogue::open(&folders)?;
         let reads = parallel::map(&folders, |it| reads_in(it));
         Ok(Self {
             catalogue,
             moves: folders.iter().map(|it| (it.clone(), OnceLock::new())).collect(),
             reads: folders.into_iter().zip(reads).collect(),
+            names: wanted.iter().map(|it| it.name().to_owned()).collect(),
             only_gone,
             names_files,
         })
@@ -167,10 +171,13 @@ impl Lookup {
             RowSet::check_lanes_allow(sets, files, &evidence.archived.output, &given.folders)?;
         }
         // That may be a correction under another name, or a path that has been used again.
-        let others = self.catalogue.find(sought, false).into_iter();
-        let mut others =
-            others.filter(|it| it.has_same_rows() && !self.catalogue.is_part_of(it, evidence));
-        let other = others.next().map(|it| {
+        let mut others = self.catalogue.find(sought, false);
+        others.retain(|it| it.has_same_rows() && !self.catalogue.is_part_of(it, evidence));
+        if was.is_empty() && left.is_empty() {
+            let mut strangers = others.iter().filter(|it| !self.names.contains(&it.sample));
+            strangers.try_for_each(|it| check_is_no_successor(it, &namesakes, name))?;
+        }
+        let other = others.first().map(|it| {
             format!(". But {} in {} had the same rows", it.sample, it.archived.output.display())
         });
         Ok(Found {
@@ -307,6 +314,27 @@ impl Lookup {
             if self.names_files { archived.describe_files() } else { archived.count_files() };
         format!("in {}, {reads}from {files}", archived.output.display())
     }
+}
+
+/// Refuses the `copies` of the evidence of a sample of this `name`, if a `rival` with their rows came later, of other reads.
+fn check_is_no_successor(rival: &Candidate, copies: &[Candidate], name: &str) -> Result<()> {
+    let date_of = |it: &Candidate| {
+        let list = it.archived.output.join(LIST);
+        if_present(fs::metadata(&list).and_then(|it| it.modified()))
+            .with_context(|| unreadable(&list))
+    };
+    let (date, contents) = (date_of(rival)?, rival.archived.contents()?);
+    for copy in copies {
+        let is_earlier = date.zip(date_of(copy)?).is_some_and(|(date, own)| date < own);
+        ensure!(
+            is_earlier || copy.archived.contents()?.includes(&contents) == Some(true),
+            "{} in {} had the same rows as sample {name}, and other reads. That may be a correction of {name}, so give the \
+             name whose evidence is meant in a column `was`: {name}, if the path has only been used again",
+            rival.sample,
+            rival.archived.output.display()
+        );
+    }
+    Ok(())
 }
 
 /// Refuses `evidence` that was not made from each of the files that are `left`. Says whether they are all of its own.

@@ -20,8 +20,8 @@ struct Contig {
     number: Option<u32>,
     /// That of another, with other letters, which fits as well since the header has no MD5.
     rival: Option<u32>,
-    /// Whether the header's MD5, or else the user's word, shows that it has the file's letters.
-    is_own: bool,
+    /// Whether the header shows that it has the file's letters.
+    has_md5: bool,
 }
 
 /// Where a slice gets its letters from.
@@ -75,14 +75,16 @@ impl<'a> Genome<'a> {
         };
         let number = self.find(contig, &fits_anew);
         let rival = contig.md5.is_none().then(|| self.find(contig, &fits_anew)).flatten();
-        let is_vouched_for = number.is_some_and(|it| self.reference.is_vouched_for(it as usize));
-        let is_own = contig.md5.is_some() || is_vouched_for;
-        Contig { length: contig.length, number, rival, is_own }
+        Contig { length: contig.length, number, rival, has_md5: contig.md5.is_some() }
     }
 
     /// Fills `out` with letters that are probably a contig's, if any are known. No read may be made of those.
     pub fn peek(&self, contig: i32, start: u64, out: &mut [u8]) -> Option<()> {
-        let number = self.contig(contig).ok()?.number?;
+        let Contig { number, has_md5, .. } = self.contig(contig).ok()?;
+        let number = number?;
+        if !has_md5 {
+            self.reference.note_unchecked(number as usize);
+        }
         self.fetch(Letters::Checked(number), contig, start, out).ok()
     }
 
@@ -92,7 +94,7 @@ impl<'a> Genome<'a> {
             out.fill(b'=');
             return Ok(());
         }
-        let Contig { length, number, rival, is_own } = self.contig(contig)?;
+        let Contig { length, number, rival, has_md5 } = self.contig(contig)?;
         let inside = out.len().min(u64::from(length).saturating_sub(start) as usize);
         let (inside, beyond) = out.split_at_mut(inside);
         beyond.fill(b'N');
@@ -113,11 +115,14 @@ impl<'a> Genome<'a> {
             );
             let number = number.ok_or(MissingContig(contig as usize))?;
             ensure!(
-                is_own,
+                has_md5 || self.reference.is_vouched_for(number as usize),
                 "it has no MD5 to show which reference it was made with, and another of the same \
                  lengths would give wrong bases. Name its own as --input-reference, even if that is \
                  --reference"
             );
+            if !has_md5 {
+                self.reference.note_unchecked(number as usize);
+            }
             self.reference.fetch(number as usize, start, inside);
         }
         Ok(())

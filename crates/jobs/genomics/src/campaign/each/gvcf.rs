@@ -41,7 +41,7 @@ impl Task<'_> {
         // The engine's own errors are not the file's.
         emitted?;
         let header = header.with_context(|| format!("--gvcf-from cannot take its {file_name}"));
-        Ok(maker::of_gvcf(&self.unless_the_systems(name, header)?.source))
+        Ok(maker::of_gvcf(&self.unless_the_systems(name, header)?.0.source))
     }
 }
 

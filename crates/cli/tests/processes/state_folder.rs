@@ -222,6 +222,17 @@ fn nothing_is_made_by_way_of_a_folder_that_has_taken_the_place_of_the_state_fold
 }
 
 #[test]
+fn a_swap_of_the_state_folder_just_after_its_check_diverts_no_call() {
+    let job = Job::grouping(b"line\n");
+    job.sh("chmod g+w .; touch hold");
+    let host = job.start_faulty(Calls::first("mkdir", "*/out.state/log"), Fault::Hold, "");
+    wait_until("it is about to make a folder", || job.matching_calls() > 0);
+    job.sh("mv out.state real; mkdir out.state; rm hold");
+    let _ = host.wait();
+    assert!(!job.path("out.state/log").exists(), "a call was diverted");
+}
+
+#[test]
 fn an_account_that_renames_the_state_folder_gets_no_scratch_file() {
     let job = Job::new().args(["scratching"]);
     let host = job.start(ONE);

@@ -47,6 +47,10 @@ fn count_request() {
     REQUESTS.fetch_add(1, Relaxed);
 }
 
+pub(super) fn is_local(path: &Path) -> bool {
+    statfs(path).is_ok_and(|found| LOCAL_KINDS.contains(&(found.f_type as u32)))
+}
+
 impl FileSystem for Linux {
     fn open(&self, path: &Path, flags: OpenFlags) -> io::Result<Box<dyn OpenFile>> {
         count_request();
@@ -60,9 +64,9 @@ impl FileSystem for Linux {
         let Some(entry) = entry.filter(guard::Entry::is_guarded) else {
             return Ok(Box::new(options.truncate(flags.truncate).open(path)?));
         };
-        // Tracers and audits know a file by its plain path. That may just have been diverted, so the file
-        // is neither emptied nor given out until it is seen to be the entry's.
-        let file = options.open(path)?;
+        // Its owner may just have diverted the plain path, so the file is neither emptied nor given out until it is
+        // seen to be the entry's.
+        let file = options.open(entry.unless_exposed(path))?;
         let file = if entry.names(&file) { file } else { options.open(&entry.path)? };
         if flags.truncate && File::metadata(&file)?.len() > 0 {
             file.set_len(0)?;
@@ -100,25 +104,22 @@ impl FileSystem for Linux {
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
         count_request();
-        guard::enter(path)?;
-        fs::create_dir(path)
+        fs::create_dir(guard::enter(path)?.unless_exposed(path))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         count_request();
-        guard::enter(path)?;
-        fs::remove_file(path)
+        fs::remove_file(guard::enter(path)?.unless_exposed(path))
     }
 
     fn remove_dir(&self, path: &Path) -> io::Result<()> {
         count_request();
-        guard::enter(path)?;
-        fs::remove_dir(path)
+        fs::remove_dir(guard::enter(path)?.unless_exposed(path))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         count_request();
-        guard::enter(from).and(guard::enter(to)).and_then(|to| fs::rename(from, &to.path))
+        fs::rename(guard::enter(from)?.unless_exposed(from), &guard::enter(to)?.path)
     }
 
     fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
@@ -143,7 +144,7 @@ impl FileSystem for Linux {
 
     fn volume(&self, path: &Path) -> io::Result<Volume> {
         // This goes first, since it has the automounter do its work.
-        let is_local = statfs(path).is_ok_and(|found| LOCAL_KINDS.contains(&(found.f_type as u32)));
+        let is_local = is_local(path);
         let file =
             File::options().read(true).custom_flags(OFlags::PATH.bits() as i32).open(path)?;
         Ok(Volume { device: File::metadata(&file)?.dev(), mount: file.place()?.mount, is_local })
@@ -206,8 +207,7 @@ impl FileSystem for Linux {
 
     fn create_private_dir(&self, path: &Path) -> io::Result<()> {
         count_request();
-        guard::enter(path)?;
-        fs::DirBuilder::new().mode(0o700).create(path)
+        fs::DirBuilder::new().mode(0o700).create(guard::enter(path)?.unless_exposed(path))
     }
 
     fn access(&self, path: &Path) -> io::Result<Option<Access>> {

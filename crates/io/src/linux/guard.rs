@@ -3,6 +3,8 @@
 //! Whoever can write beside a folder can rename it, and put their own in its place. So each call that changes
 //! something below a guarded folder first opens that by its name, and sees that it is still the same. To go
 //! by one open folder for good would fail once storage had been mounted afresh.
+//!
+//! Tracers and audits know a file by its plain path. So most calls give that, if no other account could make the swap.
 
 use std::{
     fs::{self, File},
@@ -35,6 +37,8 @@ struct Guarded {
     door: Mutex<Door>,
     /// Leads this machine's processes to the `door`.
     door_path: PathBuf,
+    /// See [`others_may_rename`].
+    is_exposed: bool,
 }
 
 /// A descriptor that keeps its number, and follows the folder from mount to mount.
@@ -51,6 +55,7 @@ pub struct Entry {
     /// It is valid for as long as the entry lives.
     pub path: PathBuf,
     folder: Option<File>,
+    is_exposed: bool,
 }
 
 /// See [`FileSystem::guard`](crate::traits::FileSystem::guard).
@@ -59,11 +64,28 @@ pub fn add(path: &Path, place: Place) -> io::Result<()> {
     let process = Path::new("/proc").join(fs::read_link("/proc/self")?);
     let door_path = process.join(format!("fd/{}", descriptor.as_raw_fd()));
     let door = Mutex::new(Door { descriptor, place, is_open: false });
+    let is_exposed = others_may_rename(path);
     let mut all = GUARDED.lock();
     all.retain(|it| it.path != path);
-    all.push(Arc::new(Guarded { path: path.to_owned(), door, door_path }));
+    all.push(Arc::new(Guarded { path: path.to_owned(), door, door_path, is_exposed }));
     all.sort_by_key(|it| it.path.components().count());
     Ok(())
+}
+
+/// Whether another account than root might rename a `folder`, or any folder or link on the way to it.
+fn others_may_rename(folder: &Path) -> bool {
+    const OTHERS_WRITE: u32 = 0o022;
+    const STICKY: u32 = 0o1000;
+    let is_safe = |above: &Path| {
+        // A file server may have an ACL that it does not show.
+        super::files::is_local(above)
+            && fs::symlink_metadata(above).is_ok_and(|it| {
+                it.is_dir()
+                    && [0, geteuid().as_raw()].contains(&it.uid())
+                    && (it.mode() & OTHERS_WRITE == 0 || it.mode() & STICKY != 0)
+            })
+    };
+    !std::path::absolute(folder).is_ok_and(|it| it.ancestors().skip(1).all(is_safe))
 }
 
 /// Fails if a guarded folder above `path` is gone, or has been replaced.
@@ -81,7 +103,8 @@ pub fn enter(path: &Path) -> io::Result<Entry> {
         last = Some((&guarded.path, folder));
     }
     let path = by_way_of(&last, path).unwrap_or_else(|| path.to_owned());
-    Ok(Entry { path, folder: last.map(|(_, folder)| folder) })
+    let is_exposed = above.iter().any(|it| it.is_exposed);
+    Ok(Entry { path, folder: last.map(|(_, folder)| folder), is_exposed })
 }
 
 /// See [`FileSystem::guarded_path`](crate::traits::FileSystem::guarded_path).
@@ -101,6 +124,11 @@ pub fn plain(path: &Path) -> PathBuf {
 impl Entry {
     pub fn is_guarded(&self) -> bool {
         self.folder.is_some()
+    }
+
+    /// Its `plain` path, unless another account could divert that.
+    pub fn unless_exposed<'a>(&'a self, plain: &'a Path) -> &'a Path {
+        if self.is_exposed { &self.path } else { plain }
     }
 
     /// Whether it names this very file.
@@ -143,7 +171,11 @@ fn open_name(path: &Path) -> io::Result<File> {
 
 #[cfg(test)]
 mod tests {
-    use std::{os::unix::fs::symlink, sync::atomic::AtomicBool, sync::atomic::Ordering::Relaxed};
+    use std::{
+        os::unix::fs::{PermissionsExt, symlink},
+        sync::atomic::AtomicBool,
+        sync::atomic::Ordering::Relaxed,
+    };
 
     use rustix::fs::{CWD, RenameFlags, renameat_with};
 
@@ -180,6 +212,32 @@ mod tests {
         fs::write(&scratch, "ours").unwrap();
         assert_eq!(fs::read(other.join("new")).unwrap(), b"ours");
         assert_eq!((fs::read_dir(&state).unwrap().count(), plain(&scratch)), (1, new));
+    }
+
+    #[test]
+    fn no_race_changes_a_name_in_the_other_folder_where_others_could_have_put_it() {
+        let (dir, is_over) = (tempfile::tempdir().unwrap(), AtomicBool::new(false));
+        fs::set_permissions(&dir, fs::Permissions::from_mode(0o770)).unwrap();
+        let [state, other] = guarded_and_other(dir.path());
+        fs::write(other.join("file"), "").and_then(|()| fs::create_dir(other.join("box"))).unwrap();
+        let before = fs::metadata(&other).unwrap().modified().unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    (0..2).for_each(|_| exchange(&state, &other));
+                }
+            });
+            for _ in 0..2000 {
+                _ = crate::fs::write(state.join("new"), "");
+                _ = crate::fs::create_dir_all(state.join("new-box"));
+                _ = crate::fs::remove_file(state.join("file"));
+                _ = crate::fs::remove_dir(state.join("box"));
+                _ = crate::fs::rename(state.join("file"), state.join("taken"));
+            }
+            is_over.store(true, Relaxed);
+        });
+        assert_eq!(fs::read_dir(&other).unwrap().count(), 2);
+        assert_eq!(fs::metadata(&other).unwrap().modified().unwrap(), before);
     }
 
     #[test]

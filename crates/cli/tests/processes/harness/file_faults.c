@@ -99,9 +99,11 @@ static long read_spoilt(long file, char *bytes, long count, long offset) {
         return failure;                                                                  \
     }
 
+#define PLAIN(argument) plain((const char *)argument, buffer)
+
 SPOILT(open64, a, -1) SPOILT(opendir, a, 0) SPOILT(statx, b, -1)
-SPOILT(mkdir, a, -1) SPOILT(rmdir, a, -1) SPOILT(unlink, a, -1)
-SPOILT(rename, a, -1) SPOILT(linkat, plain((const char *)d, buffer), -1)
+SPOILT(mkdir, PLAIN(a), -1) SPOILT(rmdir, a, -1) SPOILT(unlink, a, -1)
+SPOILT(rename, a, -1) SPOILT(linkat, PLAIN(d), -1)
 SPOILT(pread64, is_short(c) ? NULL : path_of(a, buffer), -1)
 SPOILT(pwrite64, path_of(a, buffer), -1)
 SPOILT(fsync, path_of(a, buffer), -1)

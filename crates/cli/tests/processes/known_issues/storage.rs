@@ -2,11 +2,7 @@
 
 use std::{fs, process::Command};
 
-use crate::harness::{
-    Host, Job,
-    file_faults::{Calls, Fault},
-    machine, wait_until,
-};
+use crate::harness::{Host, Job, machine, wait_until};
 
 const GATE: &str = "until [ -e go ]; do sleep 0.1; done";
 
@@ -32,16 +28,4 @@ signal.pause()";
     wait_until("the host is done", || fs::read_to_string(&stat).unwrap().contains(") Z "));
     job.assert_answer();
     assert!(is_held && host.has_exited(), "a thread holds up the exit");
-}
-
-#[test]
-#[should_panic(expected = "a call was diverted")]
-fn a_swap_of_the_state_folder_just_after_its_check_diverts_no_call() {
-    let job = Job::grouping(b"line\n");
-    job.write("hold", "");
-    let host = job.start_faulty(Calls::first("mkdir", "*/out.state/log"), Fault::Hold, "");
-    wait_until("it is about to make a folder", || job.matching_calls() > 0);
-    job.sh("mv out.state real; mkdir out.state; rm hold");
-    let _ = host.wait();
-    assert!(!job.path("out.state/log").exists(), "a call was diverted");
 }

@@ -16,11 +16,12 @@ The hidden folder beside the output may be made again, so each file there is hel
 **Tried first.** A check at each place that wrote data. That missed signs of life, notes and jobs' own files, and has been deleted. One open folder for good would lead nowhere
 once storage had been mounted afresh. To refuse a parent that others can write in would refuse the usual project folder.
 
-**Open.** Opens, `mkdir` and single removals still give the kernel the plain path, by which tracers and audits know a file. A swap in the instant after the check can divert that one call.
-It then makes an empty file or folder of the job's naming, or removes one name. No byte is written, and clean-ups go by open folders.
+**The last call.** Opens, `mkdir` and single removals went on giving the kernel the plain path, by which tracers and audits know a file. A swap in the instant after the check could divert that one call, to make an empty file or remove a name.
+They now go by the open folder too, unless only the owner and root can rename any folder on the way to it. That is judged as the folder is claimed. A file server may hide an ACL, so there they always do.
 
-**Test.** In `state_folder`: `no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_state_folder` and the four after it. Two in `io::linux::guard`, of which one swaps the folders without pause.
-Expected to fail: `known_issues::storage::a_swap_of_the_state_folder_just_after_its_check_diverts_no_call`.
+**Test.** In `state_folder`: `no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_state_folder` and the four after it. Three in `io::linux::guard`, of which two swap the folders without pause.
+`state_folder::a_swap_of_the_state_folder_just_after_its_check_diverts_no_call` holds a call between the check and the kernel.
 
 **Cost.** Three to five more system calls for each change in the state folder. They look only at names that the change itself looks up.
 The path of `scratch_dir` holds on one machine, so a job must tell other tasks a file's name in it.
+In a shared folder, `strace` shows those calls with paths below `/proc/self/fd`.

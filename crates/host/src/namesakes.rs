@@ -34,7 +34,7 @@ impl Namesakes {
     }
 
     /// Fails if a view of so many `hosts` may be working in a `state` folder that is not the shared one.
-    /// Anybody can claim to be a namesake, so that never stops a majority.
+    /// Whoever knows that path can claim to be a namesake, so that never stops a majority.
     pub fn check(&self, hosts: usize, state: &Path) -> Result<()> {
         let side = hosts.max(1 + self.peers.len());
         let is_ahead = side + usize::from(self.had_log) > self.others.len();

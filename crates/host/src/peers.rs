@@ -68,7 +68,7 @@ impl Peers {
                     carry(link, messages).await;
                     LinkEvent::Down
                 }
-                Err(LinkError::Namesake) => {
+                Err(LinkError::Namesake { seat: its }) if Seat(its) == seat => {
                     let _ = events.send(Event::Namesake(seat));
                     LinkEvent::Refused
                 }

@@ -15,7 +15,7 @@ use logstep_io::{
     time::{self, Instant},
 };
 use logstep_launcher::Placement;
-use logstep_net::{Endpoint, MAX_UNPROVEN, Secret};
+use logstep_net::{Endpoint, MAX_UNPROVEN, Origin, Secret};
 use logstep_planning::again;
 use logstep_protocol::message::record::Halt;
 use logstep_state::{
@@ -105,7 +105,7 @@ async fn take_part(
     let Findings { log_client, log_status, placement, absent, mounts, secret } = findings;
     check_room(&placement)?;
     let secret = secret.found_at(workload.meeting_place());
-    let origin = xxh3_64(workload.meeting_place().as_os_str().as_encoded_bytes());
+    let origin = Origin::new(workload.meeting_place(), placement.index as u32);
     let endpoint = listen(placement.address(), id.0, secret, Some(origin)).await?;
     let config = configure(workload, &placement, absent, mounts, (id, umask), endpoint.port());
     let node_config = NodeConfig {
@@ -128,7 +128,7 @@ pub(super) async fn listen(
     address: SocketAddr,
     me: u64,
     secret: Secret,
-    origin: Option<u64>,
+    origin: Option<Origin>,
 ) -> Result<Endpoint> {
     let mut next_look = Instant::now() + GRACE;
     loop {

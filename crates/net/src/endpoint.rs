@@ -29,7 +29,7 @@ use logstep_timing::{CROWDED, HANDSHAKE, POLL, SILENCE};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-pub use self::unproven::MAX_UNPROVEN;
+pub use self::{handshake::Origin, unproven::MAX_UNPROVEN};
 use self::{
     handshake::{Credentials, Hello},
     unproven::Unproven,
@@ -58,13 +58,12 @@ impl Endpoint {
         Self::bind_with_origin(address, me, secret, None)
     }
 
-    /// The same for a host. `origin` stands for the path of its secret, so that two hosts can tell
-    /// when they have found different secrets at the same path.
+    /// The same for a host, which has an `origin`.
     pub fn bind_with_origin(
         address: SocketAddr,
         me: u64,
         secret: Secret,
-        origin: Option<u64>,
+        origin: Option<Origin>,
     ) -> io::Result<Self> {
         let listener = Listener::bind(address)?;
         let address = listener.address()?;

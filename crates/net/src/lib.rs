@@ -17,7 +17,7 @@ mod link;
 mod mesh;
 mod tree;
 
-pub use endpoint::{Endpoint, MAX_UNPROVEN, Secret};
+pub use endpoint::{Endpoint, MAX_UNPROVEN, Origin, Secret};
 pub use label::{Channel, Label, identity};
 pub use link::{BrokenLink, Link, LinkError, Receiver, Sender};
 pub use mesh::{Audit, Block, Deliveries, MAX_BLOCK_BYTES, Mesh, RailEnds, Tally};

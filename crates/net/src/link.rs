@@ -54,9 +54,12 @@ pub enum LinkError {
     /// The peer does not know the secret.
     #[error("the peer belongs to another job; give each job its own --port")]
     Stranger,
-    /// The peer does not know the secret, and says that it has read its own at the same path.
+    /// The peer does not know the secret, and has read its own at the same path.
     #[error("the peer has another state folder at the same path")]
-    Namesake,
+    Namesake {
+        /// Its place in the roster. Somebody may have passed the call on to it.
+        seat: u32,
+    },
     /// The peer belongs to this job, but is not the process that was asked for.
     #[error("another process has taken over the peer's port")]
     Replaced,
@@ -173,7 +176,7 @@ impl LinkError {
     pub fn is_refusal(&self) -> bool {
         match self {
             Self::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
-            error => matches!(error, Self::Stranger | Self::Namesake),
+            error => matches!(error, Self::Stranger | Self::Namesake { .. }),
         }
     }
 

@@ -15,13 +15,14 @@
 //! The link's two keys are hashed from the secret and both messages, so each link has new ones. There
 //! is no key exchange for forward secrecy: whoever can read the secret can read the job's data too.
 
-use std::{io, time::Duration};
+use std::{io, path::Path, time::Duration};
 
 use logstep_io::{net::Stream, process::random_bytes};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Label, Link, LinkError, Secret, frame::Cipher};
+use super::Secret;
+use crate::{Label, Link, LinkError, frame::Cipher};
 
 /// Its last byte is the version of every protocol that runs over links. Raise it with each release that
 /// changes a message. The hello and its tag must stay as they are, so that versions know each other.
@@ -36,8 +37,24 @@ pub(super) type Nonce = [u8; 16];
 pub(super) struct Credentials {
     pub me: u64,
     pub secret: Secret,
-    /// Stands for the path at which the secret was found. It is no secret itself.
-    pub origin: Option<u64>,
+    pub origin: Option<Origin>,
+}
+
+/// What lets two hosts of one command tell that they have found different secrets at the same path.
+///
+/// That path is all that they share and a stranger may lack. So it is never sent, and keys the answer to a challenge.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    key: Secret,
+    seat: u32,
+}
+
+impl Origin {
+    /// For the host in this `seat` of the roster, which has read its secret at `path`.
+    pub fn new(path: &Path, seat: u32) -> Self {
+        let key = blake3::derive_key("logstep origin", path.as_os_str().as_encoded_bytes());
+        Self { key: Secret(key), seat }
+    }
 }
 
 /// The caller's first message.
@@ -79,8 +96,12 @@ pub(super) async fn call(
 
     let (answer, tag) = read(&mut stream).await?;
     if tag != secret.tag(Step::Answer, &hello, &answer) {
-        let is_namesake = origin.is_some() && answer == encode(&origin)?;
-        return Err(if is_namesake { LinkError::Namesake } else { LinkError::Stranger });
+        return Err(
+            match origin.is_some_and(|it| tag == it.key.tag(Step::Answer, &hello, &answer)) {
+                true => LinkError::Namesake { seat: decode(&answer)? },
+                false => LinkError::Stranger,
+            },
+        );
     }
     let Answer { answerer, .. } = decode(&answer)?;
     if expected.is_some_and(|expected| expected != answerer) {
@@ -115,9 +136,11 @@ pub(super) async fn hear(
         return Err(LinkError::Stranger);
     }
     if tag != ours.secret.tag(Step::Hello, &hello, &[]) {
-        // This is another job's process. An unsigned answer tells it so. If the connection were just
-        // closed, it would dial again.
-        write(stream, &encode(&ours.origin)?, [0; blake3::OUT_LEN].into()).await?;
+        // This is another job's process. An answer without the secret's tag tells it so. If the connection
+        // were just closed, it would dial again.
+        let Origin { key, seat } = ours.origin.unwrap_or(Origin { key: Secret([0; 32]), seat: 0 });
+        let answer = encode(&seat)?;
+        write(stream, &answer, key.tag(Step::Answer, &hello, &answer)).await?;
         return Err(LinkError::Stranger);
     }
     hello.starts_with(&MAGIC).then(|| decode(&hello)).transpose()

@@ -366,3 +366,41 @@ fn a_sheet_of_reads_finds_evidence_that_has_been_pinned_since() {
     job.sh(&format!("{SAME_AS_FRESH} && rm -r out* reads/A/00000*"));
     job.run("--reuse pinned").assert_refused(&LOST);
 }
+
+#[test]
+fn a_withdrawn_patient_does_not_stay_under_the_name_that_another_sheet_has() {
+    let job = project();
+    job.sh("mv reads/B/00002_R* .; sh sheet A typo=B; cp sheet.csv first.csv");
+    call(&job, "--output first");
+    job.sh("sh sheet A B");
+    call(&job, "--output renamed --reuse first");
+    job.sh("mv 00002_R* reads/B");
+    call(&job, "--output topped-up");
+    job.sh("rm -r reads; cp first.csv sheet.csv");
+    for (others, reuse) in [
+        ("renamed/samples.csv", "first"),
+        ("renamed/samples.csv", "first --reuse renamed"),
+        ("topped-up/samples.csv", "first --reuse topped-up"),
+    ] {
+        let options = format!("{others} --reuse {reuse} --without gone");
+        job.write("gone", "B\n");
+        refusal_to_pin(&job, &options, &["of the withdrawn patient B", "add typo to --without"]);
+        job.write("gone", "B\ntypo\n");
+        let said = job.sh(&format!("logstep pin sheet.csv {options} 2>&1 >pinned"));
+        assert!(said.contains("1 pinned, 0 left as reads, 2 left out"), "{said}");
+    }
+    job.write("gone", "typo\n");
+    let options = "renamed/samples.csv --reuse renamed --without gone";
+    refusal_to_pin(&job, options, &["of the withdrawn patient typo", "add B to --without"]);
+}
+
+#[test]
+fn another_patient_whose_reads_have_come_to_the_same_path_stays() {
+    let job = project();
+    job.sh("sh sheet A; cp sheet.csv first.csv; echo A >gone");
+    call(&job, "--output first");
+    job.sh("rm -r reads/A; mv reads/B reads/A; sh sheet B=A");
+    call(&job, "--output second");
+    let said = pin(&job, "first.csv --reuse first --reuse second --without gone");
+    assert!(said.contains("1 pinned, 0 left as reads, 1 left out"), "{said}");
+}

@@ -84,12 +84,14 @@ impl Request {
         for warning in given.iter().flat_map(|it| &it.sheet.warning) {
             writeln!(account, "logstep: warning: {warning}")?;
         }
-        let (mut wanted, mut left_out) = (Vec::new(), HashSet::new());
+        let (mut wanted, mut unwanted, mut left_out) = (Vec::new(), Vec::new(), HashSet::new());
         for given in &given {
             for sample in Wanted::all(given)? {
                 if !withdrawn.has(sample.patient()) {
                     wanted.push(sample);
-                } else if left_out.insert(sample.name()) {
+                    continue;
+                }
+                if left_out.insert(sample.name()) {
                     writeln!(
                         account,
                         "{}: left out, with patient {}",
@@ -97,6 +99,7 @@ impl Request {
                         sample.patient()
                     )?;
                 }
+                unwanted.push(sample);
             }
         }
         ensure!(!wanted.is_empty(), "--without leaves nobody");
@@ -104,6 +107,7 @@ impl Request {
         let lookup =
             Lookup::open(&self.reuse, &wanted, self.only_gone, wanted.len() <= MOST_DESCRIBED)?;
         let found = all_or_refusals(&wanted, parallel::map(&wanted, |it| lookup.find(it)))?;
+        withdrawals::check_none_stays(&unwanted, wanted.iter().zip(&found), &lookup)?;
         let entries = merge(wanted.iter().zip(&found), &mut account)?;
         let pinned = entries.iter().filter(|it| matches!(it.basis, Basis::Evidence(..))).count();
         let (unpinned, left_out) = (entries.len() - pinned, left_out.len());

@@ -18,7 +18,7 @@ use crate::{
         Candidate, Catalogue, Comparison, Recogniser, folders, format_1, provenance::Recorded,
         unless_trouble,
     },
-    sheet::{Digest, EvidenceId, Files, LaneFile, Pin, RowSet, Sex, writer::Basis},
+    sheet::{Digest, EvidenceId, Files, LaneFile, Pin, RowSet, Sex, Sheet, writer::Basis},
 };
 
 /// One sample of one sheet.
@@ -91,6 +91,22 @@ impl<'a> Wanted<'a> {
         one.pin.is_some()
             || other.pin.is_some()
             || one.paths.absolute.files == other.paths.absolute.files
+    }
+
+    /// The digest of the paths in its rows, unless it is pinned.
+    pub fn rows(&self) -> Option<u64> {
+        self.sought.pin.is_none().then_some(self.sought.paths.absolute.files)
+    }
+
+    /// The id that its sheet gives.
+    pub fn id(&self) -> Option<EvidenceId> {
+        self.sought.pin
+    }
+
+    /// Whether its sheet has the `other` too, under the same names.
+    pub fn lies_beside(&self, other: &Self) -> bool {
+        let Sheet { samples, patients, .. } = &self.given.sheet;
+        samples.iter().zip(patients).any(|(it, of)| it == other.name() && of == other.patient())
     }
 
     fn pin(&self) -> &'a Pin {
@@ -184,6 +200,13 @@ impl Lookup {
             id: Some(id),
             account: format!("{id}, {}{}", self.describe(evidence), other.unwrap_or_default()),
         })
+    }
+
+    /// All that may be a sample's evidence, unchecked, each with the digest of the paths in its rows.
+    pub fn all_that_may_be(&self, wanted: &Wanted) -> Vec<(Candidate, Option<u64>)> {
+        let former = self.catalogue.find_under(wanted.was(), &wanted.sought, false);
+        let all = self.catalogue.find(&wanted.sought, false).into_iter().chain(former);
+        all.map(|it| (it.clone(), self.catalogue.paths_of(&it).map(|it| it.files))).collect()
     }
 
     /// The one among some `namesakes` of which all others are copies or parts.

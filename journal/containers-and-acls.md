@@ -38,5 +38,3 @@ Planning also gives a trial file each kind of access that the old output has, so
 ## What was not tried
 
 There was no server with NFS 4 ACLs. The lists' algebra has a property test against the rule of RFC 7530, and a refused `chmod` is injected. Containers are tested with `unshare --user`, which maps what Apptainer does.
-
-`STATE/out` outlives a job that has replaced an output. If the group of the output's folder is changed after that, a later launch in a container does not notice.

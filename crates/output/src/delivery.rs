@@ -5,6 +5,7 @@
 //! neither joins nor reads them again. One node then packs each group's [`parcel`] in the epoch's
 //! [`outbox`], and renames it to the destination. See `journal/delivery.md`.
 
+pub mod imprints;
 pub mod outbox;
 pub mod parcel;
 pub mod twins;

@@ -64,7 +64,8 @@ pub use publish::{
 };
 use read_back::Bookmarks;
 pub use replacement::{
-    check_has_only_its_own, check_output_is_free, is_output, put_back, unjudged_output,
+    MARKER as TRASH_MARKER, check_has_only_its_own, check_output_is_free, is_output, put_back,
+    unjudged_output,
 };
 pub use rounds::Round;
 use rounds::Rounds;

@@ -36,7 +36,8 @@ use super::{
     whereabouts::{is_empty, parent},
 };
 
-pub(super) const MARKER: &str = ".replaced";
+/// The empty folder that stays in a trash folder.
+pub const MARKER: &str = ".replaced";
 
 /// In a folder with this bit, an entry is replaced only by its owner, the folder's, or root.
 const STICKY: u32 = 0o1000;

@@ -10,14 +10,18 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_io::fs;
-use logstep_output::access::{check_can_be_kept, legacy_at};
+use logstep_output::{
+    TRASH_MARKER,
+    access::{check_can_be_kept, legacy_at},
+};
 use logstep_state::{
     files::{self, Folders, SCRATCH},
     ownership,
 };
 use logstep_store::{
     retry::Outlast,
-    storage::{is_local, is_trouble, patiently},
+    run::MARKER as LEASES,
+    storage::{create_dir_durably, is_local, is_trouble, patiently},
 };
 
 /// Makes those of the folders that hold the job's data which are still missing in its state folder.
@@ -30,6 +34,8 @@ pub(super) fn make_private(output: &Path, state: &Path, folders: &Folders) -> Re
         let is_unique = model.has_legacy_that_cannot_be_copied() || !is_local(beside);
         if !folders.has_hidden_out() && is_unique && !fs::try_exists(out)? {
             make_by_way_of(beside, out)?;
+        } else if model.has_legacy_that_cannot_be_copied() && !fs::try_exists(output)? {
+            renew_if_left_over(beside, out)?;
         }
         let own = [out, folders.runs.path(), &state.join(SCRATCH)];
         let mut own = own.into_iter().filter(|it| it.starts_with(state));
@@ -45,6 +51,34 @@ fn make_by_way_of(model: &Path, folder: &Path) -> io::Result<()> {
         .and_then(|()| unless_taken(files::rename(&draft, folder)));
     let _ = fs::remove_dir(&draft);
     made
+}
+
+/// The same for an `out` that has only an earlier job's empty trash folders. The `model` may have had another group then, and
+/// no call tells. With no output in place, nothing can be renamed to those folders while they are away.
+fn renew_if_left_over(model: &Path, out: &Path) -> io::Result<()> {
+    let trash = files::list(out, |name| name != LEASES)?;
+    for folder in &trash {
+        if folder.extension().is_none_or(|it| it != "replaced")
+            || !files::list(folder, |name| name != TRASH_MARKER)?.is_empty()
+        {
+            return Ok(());
+        }
+    }
+    if trash.is_empty() {
+        return Ok(());
+    }
+    let markers = Vec::from_iter(trash.iter().map(|it| it.join(TRASH_MARKER)));
+    let leases = out.join(LEASES);
+    let renew = || {
+        for folder in markers.iter().chain(&trash) {
+            fs::unless_absent(fs::remove_dir(folder))?;
+        }
+        fs::unless_absent(fs::remove_dir_all(&leases))?;
+        // The rename replaces only an empty folder, so it costs no other host its work.
+        make_by_way_of(model, out)
+    };
+    let renewed = renew();
+    markers.iter().try_for_each(|it| create_dir_durably(it)).and(renewed)
 }
 
 /// Another host may have been quicker, or NFS may have repeated the call.

@@ -25,3 +25,6 @@
 - [Other hosts' umask opened patients' files](other-hosts-umask.md)
 - [More shards, a swap of names or a rename opened closed data](new-names-open-closed-data.md)
 - [Releases and delivered folders named other patients](results-name-other-patients.md)
+- [Work was saved in a folder that another account had put in the job's place](new-state-folder-swapped.md)
+- [In a container, a new output got its folder's former group](container-misses-a-new-group.md)
+- [A withdrawn patient stayed in a release under an old name](withdrawn-patient-stays-under-an-old-name.md)

@@ -4,7 +4,7 @@
 - [A key that outlasts the leader, or its own node, is never reduced](loss-discards-a-whole-wave.md)
 - [Rare false failures, exclusions and long waits in fresh seeds of the simulator](new-control-found-by-fresh-seeds.md)
 - [Between steps, a Python script fails on faults that a step survives](new-python-gives-up-between-steps.md)
-- [Work was saved in a folder that another account had put in the job's place](new-state-folder-swapped.md)
+- [A closed delivered folder that is moved away unasked comes back open](moved-folder-comes-back-open.md)
 - [A `chmod` of a large file that a task has read takes `--trust-dates`](new-stream-large-file-in-doubt.md)
 - [A rerun fails the hosts that wait for their driver's last lines](python-rerun-fails-the-finishing-launch.md)
 - [A resume misses an edit of a file that the first launch has made](python-resume-misses-edit-of-its-own-file.md)

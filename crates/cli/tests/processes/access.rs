@@ -550,3 +550,21 @@ fn no_delivered_folder_names_another_patient_and_no_release_a_withdrawn_one() {
     call("--output batch --overwrite");
     assert_eq!(files_with(&job, GONE, "release batch"), "");
 }
+
+#[test]
+fn a_closed_folder_that_is_moved_away_as_the_refusal_asks_comes_back_closed() {
+    for (how, left, modes) in [
+        ("", "true", "710 710 755\n"),
+        ("--serial", "true", "710 710 755\n"),
+        ("", "mkdir -m 755 dir/A", "755 755 755\n"),
+    ] {
+        let job = project().args(["--gvcf", "--overwrite", "--deliver", "dir"]);
+        let run = |how| job.start_under(&["sh", "-c", r#"umask 022; exec "$@""#, "sh"], how).wait();
+        run("").assert_success();
+        job.sh("chmod 710 dir/A; sh sheet A=B B=A C");
+        clear_the_way(&job, "", &["A", "B"]);
+        job.sh(left);
+        run(how).assert_success();
+        assert_eq!(job.sh("stat -c %a dir/A dir/B dir/C | xargs"), modes, "{how} {left}");
+    }
+}

@@ -102,3 +102,16 @@ fn a_job_needs_no_chmod_unless_it_has_to_close_a_file() {
     exit.assert_refused(&["does not let logstep give a new file the permissions of"]);
     assert!(!exit.stderr.contains("discards"), "{}", exit.stderr);
 }
+
+#[test]
+fn a_new_output_gets_its_folders_present_group_after_an_earlier_overwrite() {
+    let Some(site) = site() else { return };
+    site.sh(&call("022", "--output lab/out"));
+    site.sh(&call("022", "--output lab/out --overwrite --gvcf"));
+    let markers = || site.sh("ls -d lab/out.state/out/*.replaced/.replaced");
+    let before = markers();
+    site.sh("mv lab/out old; chgrp 61007 lab; chmod g+s lab");
+    site.sh(&call("007", "--output lab/out --overwrite"));
+    assert_eq!(site.sh("find lab/out ! -gid 61007"), "");
+    assert!(markers().contains(&before));
+}

@@ -36,6 +36,7 @@ pub fn deliver<'a>(
         (outbox.path_of("staging"), spec.options.overwrite.then_some(&*spec.output));
     let courier = Courier {
         job: &*spec.job,
+        state: &spec.state,
         delivery,
         cx,
         depot,

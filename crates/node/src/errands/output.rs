@@ -124,6 +124,7 @@ impl Runner<'_> {
             delivery: runtime.job().delivery().context("this host was not given --deliver")?,
             cx,
             job: &*spec.job,
+            state: &spec.state,
             depot,
             staging: depot.folder.path().join(self.staging_name(write_id)),
             outbox: depot.folder.child(&outbox::name(launch.log, launch.id, view.epoch, outbox)),

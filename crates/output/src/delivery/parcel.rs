@@ -20,7 +20,7 @@ use logstep_store::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Depot, outbox};
+use super::{Depot, imprints, outbox};
 use crate::{
     access::{Links, close_as, close_as_output, take_over_access},
     check_sizes,
@@ -35,6 +35,7 @@ pub struct Courier<'a> {
     pub job: &'a dyn Job,
     pub delivery: &'a dyn Delivery,
     pub cx: &'a Context,
+    pub state: &'a Path,
     pub depot: &'a Depot,
     /// Has their files, by the names in the job's output.
     pub staging: PathBuf,
@@ -189,6 +190,7 @@ impl Courier<'_> {
         }
         // A node that has put it there before may not have got this far.
         sync_rename(&place).with_context(|| format!("cannot sync {}", destination.display()))?;
+        imprints::discard(self.state, &place);
         Ok(Arrival::InPlace(mark))
     }
 
@@ -200,7 +202,11 @@ impl Courier<'_> {
         take_over_access(place, new, links)?;
         let formers = self.former_names.iter().filter(|[name, _]| *name == parcel.name);
         let mut names = Vec::from_iter(formers.map(|[_, former]| former.as_str()));
-        names.iter().try_for_each(|it| close_as(&self.delivery.destination().join(it), new))?;
+        imprints::apply(self.state, place, new)?;
+        for former in names.iter().map(|it| self.delivery.destination().join(it)) {
+            // The imprint comes first, since it goes as the next folder arrives.
+            imprints::apply(self.state, &former, new).and_then(|()| close_as(&former, new))?;
+        }
         // Copies may be meant for other people than the output is.
         names.extend((!takes_copies).then_some(&*parcel.name));
         let Some(output) = self.old_output else { return Ok(()) };

@@ -12,7 +12,10 @@ use logstep_io::fs::{File, unreadable};
 use logstep_output::{
     access,
     checksums::LIST,
-    delivery::parcel::{Occupant, REMEDY, describe_misfit, mark_of},
+    delivery::{
+        imprints,
+        parcel::{Occupant, REMEDY, describe_misfit, mark_of},
+    },
 };
 use logstep_protocol::message::record::Record;
 use logstep_state::{
@@ -20,6 +23,7 @@ use logstep_state::{
     commit_log::{CommitLog, unless_lost},
     files, panics, refusal,
     slots::Slots,
+    warn,
 };
 use logstep_store::{ranges::RangeSet, storage::refresh};
 
@@ -101,16 +105,24 @@ impl Inventory {
         }
         let (slots, listed): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
         let differences = panics::catch("check", || delivery.check(&listed))?;
-        let mut problems = Vec::new();
+        let (mut problems, mut in_the_way) = (Vec::new(), Vec::new());
         for (((slot, flaw), it), difference) in slots.into_iter().zip(listed).zip(differences) {
             let place = destination.join(it.name);
             match flaw.or(difference.map(|it| describe_misfit(&place, &it))) {
-                Some(problem) if is_there(&place)? => problems.push(problem),
+                Some(problem) if is_there(&place)? => {
+                    problems.push(problem);
+                    in_the_way.push(place);
+                }
                 // The user has taken it away just now.
                 Some(_) => found.vacant.add(&slot.into()),
                 None if it.is_from_saved_work => {}
                 None => found.unfamiliar.add(&slot.into()),
             }
+        }
+        if *is_as_before && !spec.options.dry_run {
+            let taken = parallel::map(&in_the_way, |it| imprints::take(&spec.state, it));
+            // The refusal matters more, and says how to keep them by hand.
+            taken.into_iter().find_map(Result::err).inspect(|it| warn(&[format!("{it:#}")]));
         }
         ensure!(
             problems.is_empty(),

@@ -2,10 +2,13 @@
 
 use rustix::io::Errno;
 
-use crate::harness::{
-    Job, MIB, Signal, data,
-    file_faults::{Calls, Fault},
-    procfs, wait_until,
+use crate::{
+    harness::{
+        Job, MIB, Signal, data,
+        file_faults::{Calls, Fault},
+        procfs, wait_until,
+    },
+    last_copy::{CALL, project},
 };
 
 #[test]
@@ -53,4 +56,13 @@ fn an_outage_of_one_file_discards_nothing() {
     let _ended =
         job.start_faulty(Calls::all("pread64", &part), Fault::Error(Errno::IO), "--nodes 2").wait();
     assert!(job.attempts().len() == attempts, "saved tasks were run again");
+}
+
+#[test]
+#[should_panic(expected = "it has come back open")]
+fn a_closed_folder_that_is_moved_away_unasked_comes_back_closed() {
+    let job = project();
+    let call = format!("{CALL} --gvcf --output out --overwrite --deliver dir");
+    job.sh(&format!("set -e; umask 022; {call}; chmod 710 dir/A; mv dir/A moved; {call}"));
+    assert_eq!(job.sh("stat -c %a dir/A"), "710\n", "it has come back open");
 }

@@ -528,7 +528,7 @@ fn no_delivered_folder_names_another_patient_and_no_release_a_withdrawn_one() {
     let job = project();
     job.write(
         "options",
-        r#"--cram --gvcf --cnv --pgen --shards 2 --keep-alignments
+        r#"--cram --gvcf --cnv --pgen --shards 2 --keep-alignments --ped family
         --each 'pattern=cat arrays/{sample}.*.txt >{out}/own'
         --each 'folders=cat trays/*/{sample}.txt >{out}/own'
         --each 'search=find arrays trays -size +0 -name {sample}"*" >{out}/own'
@@ -540,7 +540,8 @@ fn no_delivered_folder_names_another_patient_and_no_release_a_withdrawn_one() {
     job.sh(&format!(
         "set -e; mv reads/C reads/{GONE}; sh sheet A B {GONE}; mkdir arrays
         for it in A B {GONE}; do mkdir -p trays/$it; echo 1 | tee arrays/$it.1.txt trays/$it/$it.txt $it.1.ped; done
-        ls arrays/* >normals; echo {GONE} >without"
+        ls arrays/* >normals; echo {GONE} >without
+        printf 'f A {GONE} B 0 0\nf {GONE} 0 0 1 0\nf B 0 0 2 0\n' >family"
     ));
     call("--output batch --deliver dir");
     assert!(files_with(&job, GONE, "batch").contains("cohort/00000.vcf.gz"));

@@ -124,7 +124,7 @@ impl FileSystem for Linux {
 
     fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
         count_request();
-        guard::enter(link).and_then(|link| fs::hard_link(original, &link.path))
+        fs::hard_link(guard::enter(original)?.unless_exposed(original), &guard::enter(link)?.path)
     }
 
     fn set_modified(&self, path: &Path, date: SystemTime) -> io::Result<()> {
@@ -134,7 +134,7 @@ impl FileSystem for Linux {
             last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
             last_modification: since.try_into().map_err(io::Error::other)?,
         };
-        Ok(utimensat(CWD, path, &times, AtFlags::empty())?)
+        Ok(utimensat(CWD, guard::enter(path)?.unless_exposed(path), &times, AtFlags::empty())?)
     }
 
     fn symlink(&self, target: &Path, link: &Path) -> io::Result<()> {

@@ -384,12 +384,16 @@ fn a_withdrawn_patient_does_not_stay_under_the_name_that_another_sheet_has() {
     ] {
         let options = format!("{others} --reuse {reuse} --without gone");
         job.write("gone", "B\n");
+        if reuse.ends_with("topped-up") {
+            refusal_to_pin(&job, &options, &["may be a correction of typo"]);
+            set_was(&job, "typo", "typo");
+        }
         refusal_to_pin(&job, &options, &["of the withdrawn patient B", "add typo to --without"]);
         job.write("gone", "B\ntypo\n");
         let said = job.sh(&format!("logstep pin sheet.csv {options} 2>&1 >pinned"));
         assert!(said.contains("1 pinned, 0 left as reads, 2 left out"), "{said}");
     }
-    job.write("gone", "typo\n");
+    job.sh("cp first.csv sheet.csv; echo typo >gone");
     let options = "renamed/samples.csv --reuse renamed --without gone";
     refusal_to_pin(&job, options, &["of the withdrawn patient typo", "add B to --without"]);
 }

@@ -409,3 +409,26 @@ fn a_file_that_a_pattern_has_found_is_still_compared_once_the_user_vouches_for_i
     job.run("--overwrite --assume-unchanged arrays").assert_success();
     assert_eq!(runs(&job), "A B");
 }
+
+#[test]
+fn a_new_file_in_a_listed_tmp_has_the_command_run_again_and_a_purge_does_not() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = with_command(
+        "n=echo {sample} >>ran; find /var/tmp -name '*.txt' -size +0 | sort | xargs cat >{out}/all",
+    );
+    let mount = r#"mount --bind staged /var/tmp && exec "$@""#;
+    let run = || {
+        let host = job.start_under(&["unshare", "--mount", "sh", "-c", mount, "sh"], "--overwrite");
+        host.wait().assert_success();
+        runs(&job)
+    };
+    job.sh("sh sheet A; mkdir staged; echo 1 >staged/first.txt; touch staged/zed-4711.txt");
+    assert_eq!(run(), "A");
+    job.sh("! grep -r zed-4711 out && sh sheet A B && echo 2 >staged/second.txt");
+    assert_eq!(run(), "A B");
+    job.sh("rm staged/*");
+    assert_eq!(run(), "");
+    assert_eq!(job.sh("cat out/samples/*/n/all | xargs"), "1 2 1 2\n");
+}

@@ -5,14 +5,14 @@
 //! What has changed is then for the [`Examiner`] to say, as it is for the job's table.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ffi::{OsStr, OsString},
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
 use glob::{MatchOptions, Pattern};
-use logstep_api::{Aspect, EntryKind, Place, Use, Version};
+use logstep_api::{Aspect, EntryKind, Place, Use, Version, portable, temporary_folders};
 use logstep_io::fs;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -32,6 +32,17 @@ pub struct Footprint {
     /// See [`Watching::patterns`](logstep_api::Watching::patterns).
     patterns: Vec<String>,
     marks: Vec<Mark>,
+    first_listings: Vec<FirstListing>,
+}
+
+/// One of a [folder for temporary files](temporary_folders). That is emptied between launches, so only new names count.
+#[derive(Serialize, Deserialize)]
+struct FirstListing {
+    folder: OsString,
+    /// Each login makes folders and sockets there. They count only if the work has read in one of their kind.
+    kinds: Vec<EntryKind>,
+    /// The digests of its names of those kinds.
+    names: BTreeSet<u64>,
 }
 
 /// One [`Use`].
@@ -69,16 +80,18 @@ struct Reader<'a> {
 impl Footprint {
     /// That of some `uses`. It also lacks each name that `is_private`.
     pub fn of(
-        mut uses: Vec<Use>,
+        uses: Vec<Use>,
         comparer: &Comparer,
         patterns: Vec<String>,
         is_private: &dyn Fn(&OsStr) -> bool,
     ) -> Self {
-        uses.retain(|it| !matches!(it.version, Version::Former(_)));
+        let (former, uses): (Vec<_>, Vec<_>) =
+            uses.into_iter().partition(|it| matches!(it.version, Version::Former(_)));
+        let first_listings = former.iter().filter_map(|it| FirstListing::of(it, &uses)).collect();
         let (working, mut listed) = (&comparer.working, HashMap::new());
         let reader = Reader::new(comparer, working, &patterns);
-        for used in &uses {
-            if let Version::Listing(names) = &used.version {
+        for used in uses.iter().chain(&former) {
+            if let Version::Listing(names) = used.version.as_found() {
                 listed.insert(working.join(&used.path), names);
             }
         }
@@ -99,16 +112,43 @@ impl Footprint {
             };
             Mark { path: path.iter().map(part).collect(), found }
         };
-        Self { working: working.into(), marks: uses.iter().map(mark).collect(), patterns }
+        Self {
+            working: working.into(),
+            marks: uses.iter().map(mark).collect(),
+            patterns,
+            first_listings,
+        }
     }
 
-    /// The uses as they are now, or else how one of them differs.
-    pub fn retrace(&self, comparer: &Comparer) -> Result<Result<Vec<Use>, String>> {
+    /// The uses as they are now, or else how one of them differs. `first_listing` gives those that this launch's tasks get.
+    pub fn retrace(
+        &self,
+        comparer: &Comparer,
+        first_listing: &dyn Fn(&Path) -> Result<Option<Names>>,
+    ) -> Result<Result<Vec<Use>, String>> {
         let working = Path::new(&self.working);
         let examiner =
             Examiner::since(comparer, working, &self.patterns, &|_| false).sparing_bulk();
         let (mut reader, mut standing) =
             (Reader::new(comparer, working, &self.patterns), Vec::new());
+        for FirstListing { folder, kinds, names } in &self.first_listings {
+            let (path, place) = (PathBuf::from(folder), portable::path_of(folder.as_ref()));
+            let now =
+                first_listing(&path)?.map_or_else(|| temporary_folders::list(&place, None), Ok)?;
+            let is_new = |(name, kind): &(&OsString, &EntryKind)| {
+                kinds.contains(kind)
+                    && !names.contains(&digest(name))
+                    && !comparer.may_differ(&place.join(name))
+            };
+            if let Some((name, _)) = now.iter().find(is_new) {
+                return Ok(Err(format!(
+                    "{} now has the entry {}",
+                    place.display(),
+                    name.display()
+                )));
+            }
+            standing.push(Use { path, version: Version::Listing(now).into_former() });
+        }
         for mark in &self.marks {
             let finding = match reader.read(mark)? {
                 Finding::Stands(uses) if uses.is_empty() => continue,
@@ -121,6 +161,21 @@ impl Footprint {
             }
         }
         Ok(Ok(standing))
+    }
+}
+
+impl FirstListing {
+    /// That of a `former` use, if it is one, among the other `uses`.
+    fn of(former: &Use, uses: &[Use]) -> Option<Self> {
+        let Version::Listing(all) = former.version.as_found() else { return None };
+        let kind_above =
+            |it: &Use| all.get(it.path.strip_prefix(&former.path).ok()?.iter().next()?);
+        let mut kinds = vec![EntryKind::File];
+        for kind in uses.iter().filter(|it| it.version.is_read()).filter_map(kind_above) {
+            kinds.extend((!kinds.contains(kind)).then_some(*kind));
+        }
+        let names = all.iter().filter(|it| kinds.contains(it.1)).map(|it| digest(it.0)).collect();
+        Some(Self { folder: former.path.clone().into(), kinds, names })
     }
 }
 
@@ -140,6 +195,7 @@ impl<'a> Reader<'a> {
             };
             let Some(name) = name else {
                 let is_excused = matches!(found, Found::Plain(Version::Absent))
+                    || self.may_be_emptied(&path)
                     || !matches!(found, Found::Plain(it) if it.is_read())
                         && self.comparer.may_differ(&Path::new(".").join(&path));
                 let folder = Use { path, version: Version::Folder };
@@ -158,6 +214,9 @@ impl<'a> Reader<'a> {
             Found::Listing(was) => (Version::of_listing(&place)?, *was),
             Found::Link(was) => (Version::of_link(&place)?, *was),
         };
+        if version == Version::Absent && self.may_be_emptied(&path) {
+            return Ok(Finding::Stands(Vec::new()));
+        }
         let used = Use { path, version };
         let stands = match &used.version {
             Version::Listing(names) => self.digests_of_listing(&used, names).contains(&was),
@@ -190,13 +249,19 @@ impl<'a> Reader<'a> {
         Ok(self.folders[folder].get(&wanted).cloned())
     }
 
+    /// Whether a path is in one of each host's own folders, which are emptied between launches.
+    fn may_be_emptied(&self, path: &Path) -> bool {
+        let path = self.working.join(path);
+        self.comparer.place_of(&path) == Place::Local && !path.starts_with(self.working)
+    }
+
     /// Where to look for a path. A full one may have moved with the working folder.
     fn place_of(&self, path: &Path) -> Result<PathBuf> {
         Ok(match path.strip_prefix(self.working) {
             Ok(within) if Version::of(path)? == Version::Absent => {
                 self.comparer.working.join(within)
             }
-            _ => self.comparer.working.join(path),
+            _ => self.comparer.working.join(portable::path_of(path)),
         })
     }
 

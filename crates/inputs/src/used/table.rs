@@ -256,7 +256,10 @@ impl UseTable for Table {
 
     fn retrace(&self, footprint: &[u8]) -> Result<Result<Vec<Use>, String>> {
         match postcard::from_bytes::<Footprint>(footprint) {
-            Ok(it) => it.retrace(&Comparer::new(&self.spec, self.spec.options.trust(), None)?),
+            Ok(it) => {
+                let comparer = Comparer::new(&self.spec, self.spec.options.trust(), None)?;
+                it.retrace(&comparer, &|folder| self.first_listing(folder))
+            }
             Err(_) => Ok(Err("another version of logstep has noted what it used".into())),
         }
     }

@@ -20,6 +20,12 @@ const FACTORS: RangeInclusive<f64> = 0.2..=1.6;
 /// may be another variant's, and confirms nothing by itself.
 const BY_SHARP_ENDS: [f64; 3] = [0.0, FOR_A_BORDER / 2.0, 2.0 * FOR_A_BORDER];
 
+/// The same if its ends lie in two copies of one repeat. Those of most events without a junction do, and a bias's seldom.
+const BETWEEN_REPEATS: f64 = 2.3;
+
+/// The longest stretch over which a library's depth readily dips. Each further one of this length counts 1 against a dip.
+const LONGEST_DIP: f64 = 100_000.0;
+
 /// A locus is confirmed by such odds against a bias.
 const RULED_OUT: f64 = 100.0;
 
@@ -35,7 +41,9 @@ pub struct Signs {
     /// The copies that its depth suggests, which rest on a `weight` of independent fragments for each.
     pub mean: f64,
     pub weight: f64,
+    pub length: u64,
     pub sharp_ends: u8,
+    pub is_between_repeats: bool,
     /// The log odds for a bias by its [SNPs](super::hets).
     pub by_snps: f64,
 }
@@ -54,8 +62,9 @@ impl Signs {
         let [least, most] = [FACTORS.start(), FACTORS.end()].map(|it| it * f64::from(background));
         let by_depth = log_likelihood(self.mean, self.mean.clamp(least, most))
             - log_likelihood(self.mean, copies.into());
-        tempered(self.weight) * by_depth + self.by_snps
-            - BY_SHARP_ENDS[usize::from(self.sharp_ends)]
-            - RARITY
+        let by_repeats = if self.is_between_repeats { BETWEEN_REPEATS } else { 0.0 };
+        let dips = if copies < background { self.length as f64 / LONGEST_DIP } else { 0.0 };
+        let by_shape = BY_SHARP_ENDS[usize::from(self.sharp_ends)].max(by_repeats).max(dips - 1.0);
+        tempered(self.weight) * by_depth + self.by_snps - by_shape - RARITY
     }
 }

@@ -55,15 +55,17 @@ impl Segmentation {
             let count = Count::of(mean, weight, background, for_change);
             if bins > 0 && count.copies != background {
                 let has_snps = (self.ploidy, background) == (2, 2);
+                let is_between_repeats = event.sharp_ends < 2 && is_between_repeats(event);
                 let by_snps = match (has_snps, count.copies) {
                     (false, _) => 0.0,
                     (true, 1) => {
-                        let doubt = self.against_its_junction(run, || is_between_repeats(event));
+                        let doubt = self.against_its_junction(run, is_between_repeats);
                         run.for_bias(1) + (self.for_bias_by_homozygosity(run) + doubt).min(0.0)
                     }
                     (true, copies) => run.for_bias(copies),
                 };
-                let signs = Signs { mean, weight, sharp_ends: event.sharp_ends, by_snps };
+                let (length, sharp_ends) = (event.length(), event.sharp_ends);
+                let signs = Signs { mean, weight, length, sharp_ends, is_between_repeats, by_snps };
                 let for_bias = signs.for_bias(count.copies, background);
                 let count = count.doubted(for_bias);
                 around.push(Event { count, background, for_bias, ..event.clone() });
@@ -74,13 +76,16 @@ impl Segmentation {
     }
 
     /// The log odds against a loss of a `run` showing no more breakpoints than that has.
-    fn against_its_junction(&self, run: &Segment, is_between_repeats: impl Fn() -> bool) -> f64 {
+    fn against_its_junction(&self, run: &Segment, is_between_repeats: bool) -> f64 {
         // Beside a dip, only the heterozygotes have placed the other end, so they cannot confirm it.
         let is_placed =
             || self.believes_a_lone_breakpoint() && !self.beside(run).any(Segment::is_a_dip);
+        // A chromosome that is lost up to its end has no junction.
+        let Range { start, end } = run.bin_numbers();
+        let is_terminal = start == 0 || end == self.usable_bins();
         match run.ends.map(|it| it.is_sharp) {
             [true, true] => 0.0,
-            _ if is_between_repeats() => 0.0,
+            _ if is_between_repeats || is_terminal => 0.0,
             [true, false] | [false, true] if is_placed() => FOR_A_BORDER,
             _ => f64::INFINITY,
         }
@@ -348,6 +353,20 @@ mod tests {
             bias::is_ruled_out(events.iter().map(|it| it.for_bias))
         };
         assert_eq!([0..0, 600..900].map(is_confirmed), [true, false]);
+    }
+
+    #[test]
+    fn a_loss_that_is_far_longer_than_any_dip_needs_nothing_to_confirm_it() {
+        let is_confirmed = |length: u64| {
+            let noise = Noise { weight: 4.0, drift: 0.04, heterozygosity: 0.0 };
+            let mut segmenter = Segmenter::new(0, 2, noise);
+            for bin in 0..6000 {
+                let copies = if (1000..1000 + length / BIN).contains(&bin) { 1.0 } else { 2.0 };
+                segmenter.add(bin * BIN..(bin + 1) * BIN, copies, None, &[]);
+            }
+            bias::is_ruled_out(segmenter.finish().events(|_| false).iter().map(|it| it.for_bias))
+        };
+        assert_eq!([150_000, 500_000].map(is_confirmed), [false, true]);
     }
 
     #[test]

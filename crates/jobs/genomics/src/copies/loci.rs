@@ -215,7 +215,14 @@ impl Sample<'_> {
             if count.copies != expected {
                 let has_snps = (ploidy, expected) == (2, 2);
                 let by_snps = if has_snps { self.for_bias(locus, count.copies) } else { 0.0 };
-                let signs = bias::Signs { mean, weight, sharp_ends: borders, by_snps };
+                let signs = bias::Signs {
+                    mean,
+                    weight,
+                    length: locus.length(),
+                    sharp_ends: borders,
+                    is_between_repeats: false,
+                    by_snps,
+                };
                 count = match by_snps - for_change.max(0.0) {
                     refuted if refuted > 0.0 => Count::by_odds(expected, libm::exp(-refuted)),
                     _ => count.doubted(signs.for_bias(count.copies, expected)),

@@ -327,6 +327,24 @@ fn a_dip_that_ends_with_a_run_of_homozygosity_does_not_pass_where_no_repeat_coul
     assert_filters(Cohort::new(&[400_000], &[]), &samples);
 }
 
+#[test]
+fn a_loss_of_a_few_kilobases_passes_between_repeats() {
+    let samples = [
+        ("a", 40..46, 0.5, 40..46, "PASS"),
+        ("b", 140..147, 0.5, 139..148, "PASS"),
+        ("c", 240..248, 0.5, 239..248, "PASS"),
+    ];
+    let losses = samples.each_ref().map(|(_, loss, ..)| 1000 * loss.start..1000 * loss.end);
+    assert_filters(with_repeats(300_000, &losses), &samples);
+}
+
+#[test]
+fn a_loss_needs_no_junction_if_it_reaches_its_chromosomes_end() {
+    let terminal =
+        [("first", 0..60, 0.5, 0..60, "PASS"), ("last", 340..400, 0.5, 340..400, "PASS")];
+    assert_filters(Cohort::new(&[400_000], &[]), &terminal);
+}
+
 /// A sample, the kilobases where its depth falls, to what share, those without SNPs, and the filter of its records.
 type Dip = (&'static str, Range<usize>, f64, Range<usize>, &'static str);
 

@@ -29,7 +29,10 @@ pub use self::{
     thinning::Thinning,
     weight::{Weight, in_16_bits},
 };
-use crate::allele::{Allele, Kind};
+use crate::{
+    allele::{Allele, Kind},
+    grid::WINDOW,
+};
 
 /// One sample's evidence for one window. Offsets count from the window's start, and ascend.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -132,6 +135,20 @@ impl Evidence {
 
     pub fn is_contested(&self, offset: u32) -> bool {
         self.contested.iter().any(|it| it.contains(&offset))
+    }
+
+    /// The stretches that are doubtful, contested or in an array, in order and apart.
+    pub fn unsure(&self) -> impl Iterator<Item = Range<u32>> {
+        let doubts = self.doubt_borders.chunks(2);
+        let doubts = doubts.map(|it| it[0]..it.get(1).copied().unwrap_or(WINDOW as u32));
+        let array = self.is_in_array.then_some(0..WINDOW as u32);
+        let mut all = Vec::from_iter(doubts.chain(self.contested.iter().cloned()).chain(array));
+        all.sort_by_key(|it| it.start);
+        all.into_iter().scan(0, |done, Range { start, end }| {
+            let new = start.max(*done)..end.max(*done);
+            *done = new.end;
+            Some(new)
+        })
     }
 
     /// The reads that were over `offset` before thinning.

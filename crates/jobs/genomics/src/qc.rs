@@ -45,6 +45,8 @@ pub struct Summary {
     passing_on_y: u64,
     /// Of the samples that come from gVCFs.
     pub changes: BTreeMap<u32, Changes>,
+    /// Of the samples that have any.
+    pub unsure_bases: BTreeMap<u32, u64>,
     pub hot_spots: HotSpots,
     pub kinships: Kinships,
 }
@@ -89,6 +91,7 @@ impl Summary {
     pub fn merge(&mut self, other: Self) {
         self.profiles.extend(other.profiles);
         self.changes.extend(other.changes);
+        self.unsure_bases.extend(other.unsure_bases);
         let samples = self.genotypes.len().max(other.genotypes.len());
         self.genotypes.resize_with(samples, GenotypeCounts::default);
         self.genotypes.iter_mut().zip(&other.genotypes).for_each(|(sum, more)| sum.merge(more));
@@ -104,6 +107,7 @@ impl Summary {
         let profile = |(column, maker)| {
             let mut profile = self.profiles.remove(&column).unwrap_or_default().made_by(maker);
             profile.changes = self.changes.remove(&column).unwrap_or_default();
+            profile.unsure_bases = self.unsure_bases.remove(&column).unwrap_or_default();
             profile
         };
         let profiles = Vec::from_iter((0..).zip(makers.iter().copied()).map(profile));

@@ -168,6 +168,9 @@ impl Finisher<'_> {
         if maker.source().is_some() {
             self.tell(column, &SampleNote::Imported { changes: profile.changes, is_reused }, out)?;
         }
+        if profile.unsure_bases > 0 {
+            self.tell(column, &SampleNote::UnsureBases(profile.unsure_bases), out)?;
+        }
         let inventory = Inventory::from_bytes(&marks);
         drop(marks);
         // Releases up to 0.2.0 did not take it in the first stage.

@@ -56,6 +56,8 @@ pub enum SampleNote {
         changes: Changes,
         is_reused: bool,
     },
+    /// See [`Profile::unsure_bases`].
+    UnsureBases(u64),
 }
 
 /// What a reducer tells whoever finishes the output. Notes are merged as they are collected, so the
@@ -226,6 +228,9 @@ impl Joint<'_> {
                     note.receipts.insert(column, (receipt, maker));
                 }
                 SampleNote::Reused => note.reused += 1,
+                SampleNote::UnsureBases(bases) => {
+                    _ = note.summary.unsure_bases.insert(column, bases)
+                }
                 SampleNote::Imported { changes, is_reused } => {
                     note.summary.changes.insert(column, changes);
                     note.imported += usize::from(!is_reused);

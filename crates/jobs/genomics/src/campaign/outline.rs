@@ -42,7 +42,7 @@ pub struct Depths {
 pub struct Summary {
     pub tally: Tally,
     pub stretches: Stretches,
-    /// The encoded [`Profile`] of the windows, and its changes.
+    /// The encoded [`Profile`] of the windows, its changes, and its unsure bases.
     profile: Vec<u8>,
     has_bins: bool,
     frames_bytes: u64,
@@ -76,8 +76,8 @@ const FOOTER_BYTES: u64 = 16;
 
 impl Summary {
     pub fn profile(&self) -> Result<Profile> {
-        let (mut profile, changes): (Profile, Changes) = postcard::from_bytes(&self.profile)?;
-        profile.changes = changes;
+        let (mut profile, rest): (Profile, (Changes, u64)) = postcard::from_bytes(&self.profile)?;
+        (profile.changes, profile.unsure_bases) = rest;
         Ok(profile)
     }
 }
@@ -177,7 +177,7 @@ impl<'a> Writer<'a> {
 
     /// Takes that of all windows.
     pub fn add_profile(&mut self, profile: &Profile) -> Result<()> {
-        self.profile = postcard::to_stdvec(&(profile, profile.changes))?;
+        self.profile = postcard::to_stdvec(&(profile, profile.changes, profile.unsure_bases))?;
         Ok(())
     }
 

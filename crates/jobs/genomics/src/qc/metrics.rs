@@ -18,6 +18,7 @@ pub struct Metrics {
     pub breadth_20x: f64,
     pub on_target_fraction: f64,
     pub call_rate: f64,
+    pub unsure_bases: f64,
     /// The mean of each kind of [`Chromosomes`].
     pub depth_of: [f64; 3],
     pub autosome_breadth_10x: f64,
@@ -67,6 +68,7 @@ impl Metrics {
                 .as_ref()
                 .map_or(f64::NAN, |_| on_target.clamp(0.0, 1.0)),
             call_rate: 1.0 - ratio(counts.missing, records),
+            unsure_bases: of_reads(profile.unsure_bases as f64),
             depth_of: std::array::from_fn(|kind| ratio(depths.of[kind].bases, territory.of[kind])),
             autosome_breadth_10x: ratio(depths.of[autosomes].deep, territory.of[autosomes])
                 .clamp(0.0, 1.0),

@@ -1,5 +1,7 @@
 //! What can be said of a sample without the rest of the cohort.
 
+use std::ops::Range;
+
 use logstep_align::Genome;
 use logstep_api::{Emit, Result};
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,9 @@ pub struct Profile {
     pub(super) source: Option<String>,
     #[serde(skip)]
     pub changes: Changes,
+    /// The targeted positions that have reads, and no sure genotype whatever those show. This travels by itself too.
+    #[serde(skip)]
+    pub unsure_bases: u64,
 }
 
 impl Profile {
@@ -35,6 +40,8 @@ impl Profile {
         let origin = grid::window_start(window);
         evidence.statement.iter().for_each(|it| self.changes += it.changes);
         self.depths.add(origin, evidence, study, genome);
+        let positions = |it: Range<u32>| origin + u64::from(it.start)..origin + u64::from(it.end);
+        self.unsure_bases += evidence.unsure().map(|it| study.targeted(positions(it))).sum::<u64>();
         if study.karyotype.at(origin + WINDOW as u64 / 2) == Inheritance::Autosomal {
             self.fingerprint.add(window, evidence, study);
         }
@@ -60,6 +67,7 @@ impl Profile {
     /// Adds the sums over other windows.
     pub fn merge(&mut self, other: Self) {
         self.changes += other.changes;
+        self.unsure_bases += other.unsure_bases;
         self.depths.merge(&other.depths);
         self.fingerprint.merge(other.fingerprint);
     }

@@ -32,7 +32,7 @@ struct Column {
     slight: fn(f64) -> f64,
 }
 
-const COLUMNS: [Column; 18] = {
+const COLUMNS: [Column; 19] = {
     const fn figure(
         names: [&'static str; 2],
         decimals: usize,
@@ -65,6 +65,7 @@ const COLUMNS: [Column; 18] = {
         share(["call_rate", "Call rate (%)"], |it| it.call_rate),
         figure(["x_depth", "Depth of X"], 3, |it| it.depth_of[X as usize]),
         figure(["y_depth", "Depth of Y"], 3, |it| it.depth_of[Y as usize]),
+        figure(["unsure_bases", "Unsure bases"], 0, |it| it.unsure_bases),
     ]
 };
 
@@ -72,9 +73,10 @@ const COLUMNS: [Column; 18] = {
 const CONTAMINATION: usize = 7;
 
 /// The columns that end a row of `qc.tsv`.
-const LAST: [usize; 9] = [8, 9, 11, 12, 16, 17, 13, 14, CALL_RATE];
+const LAST: [usize; 10] = [8, 9, 11, 12, 16, 17, 13, 14, CALL_RATE, UNSURE_BASES];
 
 const CALL_RATE: usize = 15;
+const UNSURE_BASES: usize = 18;
 
 /// From this column on, the sexes differ, so nobody is an outlier.
 const X_DEPTH: usize = 16;
@@ -138,9 +140,10 @@ pub fn own_tsv(sample: &Sample, metrics: &Metrics, warnings: &[Warning]) -> Stri
     let whole = tsv(slice::from_ref(sample), slice::from_ref(metrics), &[labels]);
     let headings = whole.lines().next().unwrap_or_default().split('\t');
     let of_cohort = || COLUMNS[TS_TV..=CONTAMINATION].iter().chain([&COLUMNS[CALL_RATE]]);
-    // Nor does a sample's note have its counts of changed genotypes.
+    // Nor does a sample's note have its counts of changed genotypes and of unsure bases.
     let is_own = |heading: &str| {
-        !heading.ends_with("_genotypes") && of_cohort().all(|it| it.names[0] != heading)
+        !heading.ends_with("_genotypes")
+            && of_cohort().chain([&COLUMNS[UNSURE_BASES]]).all(|it| it.names[0] != heading)
     };
     let own_cells = |line: &str| {
         let cells = line.split('\t').zip(headings.clone()).filter(|&(_, heading)| is_own(heading));

@@ -51,11 +51,11 @@ fn depth_and_breadth_are_over_the_targets_or_the_known_bases() {
                     ts_tv\thet_hom\tinferred_sex\tcontamination\twarnings\t\
                     proper_pair_fraction\tinsert_size\t\
                     autosome_depth\tautosome_breadth_10x\tx_depth\ty_depth\t\
-                    breadth_20x\ton_target_fraction\tcall_rate\n\
+                    breadth_20x\ton_target_fraction\tcall_rate\tunsure_bases\n\
                     a\t200\t0.9050\t0.0000\t4.524\t0.2275\t1.000\t0.000\tNA\tNA\t\tNA\tNA\t\
-                    4.524\t0.2275\tNA\tNA\t0.2010\tNA\t1.0000\n\
+                    4.524\t0.2275\tNA\tNA\t0.2010\tNA\t1.0000\t0\n\
                     empty\t0\t0.0000\t0.0000\t0.000\t0.0000\tNA\tNA\tNA\tNA\tno_reads\tNA\tNA\t\
-                    0.000\t0.0000\tNA\tNA\t0.0000\tNA\t0.0000\n";
+                    0.000\t0.0000\tNA\tNA\t0.0000\tNA\t0.0000\t0\n";
     assert_eq!(fs::read_to_string(cohort.path("out/qc.tsv")).unwrap(), expected);
 
     fs::write(cohort.path("panel.bed"), "c0\t1200\t1500\nc0\t4500\t4600\n").unwrap();

@@ -34,7 +34,7 @@ fn genotypes() -> Result<Note> {
     let hot_spots = Summary::default().hot_spots;
     let summary = json!({
         "profiles": {}, "genotypes": genotypes, "passing": 11_000, "passing_on_y": 0,
-        "changes": {}, "hot_spots": hot_spots, "kinships": [],
+        "changes": {}, "unsure_bases": {}, "hot_spots": hot_spots, "kinships": [],
     });
     Ok(Note { summary: from_value(summary)?, ..Note::default() })
 }

@@ -111,10 +111,15 @@ class Study:
             for it in own:
                 np.add.at(copies, it.origins[~it.is_new], 1)
                 np.add.at(changed, it.origins[~it.is_new & (it.bases != reference[it.origins])], 1)
+            edits = [edit for it in own for edit in it.edits]
+            for edit in edits:
+                # Within a deletion that has a record, a SNP is rightly 0/1, and without one 1/1.
+                if edit.end - edit.start < 400:
+                    changed[edit.start : edit.end] = 0
             for at in sites[changed[sites] > 0]:
                 zygosity = "hom" if changed[at] == copies[at] else "het"
                 yield contig, at + 1, chr(reference[at]), chr(TRANSITION[reference[at]]), zygosity
-            for edit in (edit for it in own for edit in it.edits):
+            for edit in edits:
                 start, end = edit.start, edit.end
                 if 0 < end - start <= LONGEST_CALLED and not edit.new:
                     while reference[start - 1] == reference[end - 1]:
@@ -244,6 +249,31 @@ def neighbours(study: Study, size: int, depth: int = 30, people: int = 1) -> Non
         study.add(study.pair("chr1", edits), shotgun(depth, yields=yields))
 
 
+def replaced_blocks(study: Study, size: int) -> None:
+    """Pairs of deletions of 1 to 3 kb, under a kilobase apart, with new bases in their places."""
+    rng, edits, sites = study.rng, [], []
+    for at in range(5000, size - 15_000, 15_000):
+        start = at + between(rng, 1000, 3000)
+        end = start + int(rng.integers(100, 900))
+        sites += [start + (end - start) // 3, end - (end - start) // 3]
+        for first, last in (at, start), (end, end + between(rng, 1000, 3000)):
+            edits.append(Edit(first, last, between(rng, 1, 3000)))
+    study.add_contig("chr1", size)
+    study.sites["chr1"] = np.array(sites)
+    study.add(study.pair("chr1", edits), shotgun(30, yields=uneven(rng, size)))
+
+
+def intron_ends(study: Study, size: int) -> None:
+    """A deletion from GT to AG in each region of an uneven library. One true deletion in seventy
+    has such ends, so this has those of a whole genome for each megabase or two."""
+    reference, edits = study.add_contig("chr1", size), []
+    for region in range(0, size - REGION, REGION):
+        start = region + int(study.rng.integers(1000, REGION - 6000))
+        edits.append(Edit(start, end := start + between(study.rng, 40, 5000)))
+        reference[[start, start + 1, end - 2, end - 1]] = list(b"GTAG")
+    study.add(study.pair("chr1", edits), shotgun(30, yields=uneven(study.rng, size)))
+
+
 def trisomy(study: Study, size: int) -> None:
     """A child with three copies of chr21, and its parents."""
     study.add_contig("chr1", size // 2)
@@ -341,6 +371,8 @@ SHAPES: dict[str, Callable[[Study, int], None]] = {
     "duplications": duplications,
     "neighbours": neighbours,
     "neighbours-15x": partial(neighbours, depth=15),
+    "replaced-blocks": replaced_blocks,
+    "intron-ends": intron_ends,
     "cohort": partial(neighbours, depth=20, people=8),
     "trisomy": trisomy,
     "men": sex_chromosomes,

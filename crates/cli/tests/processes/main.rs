@@ -66,6 +66,7 @@ mod odd_hosts;
 mod old_bugs;
 mod one_key;
 mod options_page;
+mod ordinary_people;
 mod ordinary_use;
 mod outside_faults;
 mod overwrite;

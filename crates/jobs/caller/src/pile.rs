@@ -58,7 +58,7 @@ pub struct Pile {
     /// The most that any read reaches to the left of its start, and to the right.
     reach: [i32; 2],
     /// See [`judge_strays`](Self::judge_strays).
-    usual_strays: Option<usize>,
+    usual_strays: Option<[usize; 2]>,
     /// The width of the widest batch of reads so far, and its median depth before thinning.
     widest: (usize, f32),
 }

@@ -1,9 +1,11 @@
 //! Finds the reads that come from none of the sample's chromosomes, at least not from this place.
 //!
 //! A microbe shares a few dozen bases with the reference, and a spliced copy of a gene shares its exons.
-//! Their reads leave the reference on both sides of such an *island*, while the sample's own go straight on
-//! at their usual depth. At a true structural variant the reads take the place of a chromosome's ordinary
-//! ones, and come back to the reference further on.
+//! Their reads leave the reference at both ends, while the sample's own go straight on at their usual depth.
+//!
+//! Depth alone proves neither, since every library has deep places, and a genome has thousands of structural variants
+//! for each such copy. So the reads' own bases must tell: a microbe's go on nowhere near, on either side of its *island*,
+//! and a copy's skip to the next exon.
 //!
 //! `edge` finds where reads leave, `sequel` where they go on, and `depth` weighs the reads beside an island. An exon may
 //! be long, and its ends may show no such edge. So `shore` finds them by short clips and by mates too, `end` says what
@@ -24,7 +26,6 @@ use logstep_align::Genome;
 pub(super) use self::shore::LEAPS;
 pub use self::trail::Trail;
 use self::{
-    depth::Absence,
     edge::{Edge, OVERHANG},
     sequel::Sequel,
 };
@@ -39,8 +40,6 @@ struct Foreign {
     edges: Vec<(Side, i32)>,
     /// Those that are known to leave, by a clip or by a mate.
     fragments: Vec<u32>,
-    /// Otherwise the reads are dropped, but no homozygote there is called with confidence.
-    is_certain: bool,
 }
 
 /// The lengths of an island. A longer one is a gain of copies, which is called as such, unless it is an exon.
@@ -52,19 +51,10 @@ const HARMLESS: f32 = 20.0;
 /// A fragment that lies wholly on islands and exons may be anybody's, and is no surer placed than this.
 const CONFINED_MAPPING_QUALITY: u8 = 2;
 
-/// The decibels for foreign reads before any depth is seen, by the shape that they make. A chromosome that
-/// leaves on both sides nearly always comes back nearby, and one deletion in seventy has an intron's ends.
-const WITHOUT_RETURN: f64 = 6.0;
-const BETWEEN_INTRONS: f64 = -6.0;
-const WITH_RETURN: f64 = -19.0;
-
-/// With so many decibels an island is [certain](Foreign::is_certain).
-const CERTAIN: f64 = 20.0;
-
 impl Pile {
     /// Takes the foreign reads out of a settled pile, and doubts those that may be foreign, for the sites in its `own`
-    /// span. `recount` gets -1 with each as it was, and 1 with each as it is now. Gives the stretches where that may
-    /// have been a mistake.
+    /// span. `recount` gets -1 with each as it was, and 1 with each as it is now. Gives the stretches where it has
+    /// done so, in which no homozygote is sure.
     pub fn drop_foreign_reads(
         &mut self,
         place: (&Genome, u64),
@@ -75,7 +65,7 @@ impl Pile {
         let (usual, edges) = (self.usual_depth(), self.edges());
         trail.extend(self, self.ends(&edges, place, usual), own);
         let mut foreign = trail.judge(self, usual, own);
-        let islands = self.islands(&edges, usual);
+        let islands = self.islands(&edges, place, usual);
         let shared = trail.copied().iter().chain(islands.iter().map(|it| &it.sorted));
         let shared = Vec::from_iter(shared.cloned());
         foreign.extend(islands);
@@ -83,7 +73,7 @@ impl Pile {
             trail.note_sorted(&foreign, own);
             self.sort_fragments(&foreign, &shared, recount);
         }
-        foreign.iter().filter(|it| !it.is_certain).map(Foreign::extent).collect()
+        foreign.iter().map(Foreign::extent).collect()
     }
 
     /// Drops those that leave at a `foreign` place. Doubts those there that lie wholly on `shared` stretches.
@@ -129,23 +119,33 @@ impl Pile {
         self.count_depths();
     }
 
-    /// Those whose leaving reads are likelier foreign than not.
-    fn islands(&self, edges: &[Edge], usual: f32) -> Vec<Foreign> {
+    /// Those of microbes. The pile's position 0 is at this `place` of the genome.
+    fn islands(
+        &self,
+        edges: &[Edge],
+        (genome, origin): (&Genome, u64),
+        usual: f32,
+    ) -> Vec<Foreign> {
         let mut found = Vec::new();
+        let goes_elsewhere = |edge| self.sequel(edge) == Some(Sequel::Elsewhere);
         for (index, left) in edges.iter().enumerate().filter(|it| it.1.side == Side::Left) {
             let later = edges[index + 1..].iter();
             let later = later.take_while(|it| it.position - left.position < ISLANDS.end);
             let mut partners = later.filter(|it| left.encloses_with(it) && left.are_well_read(it));
-            let have_sequels = |right: &&Edge| self.sequel(left).and(self.sequel(right)).is_some();
-            let Some(right) = partners.find(have_sequels) else { continue };
+            let Some(right) = partners.find(|it| goes_elsewhere(left) && goes_elsewhere(it)) else {
+                continue;
+            };
             let (ends, span) = ([left, right], left.position..right.position);
+            let comes_back = |edge: &Edge| {
+                edge.has_return(edges) || self.goes_on_within_reach(edge, genome, origin)
+            };
             if self.are_ends(&ends, &span, edges)
-                && let odds = self.odds_of_island(&ends, edges, usual)
-                && odds > 0.0
+                && !self.is_a_repeat(&span)
+                && self.odds_of_both_chromosomes(&ends, usual) > against_a_microbe(span.len())
+                && !ends.into_iter().any(comes_back)
             {
-                let edges = ends.iter().flat_map(|it| self.both_ends(it)).collect();
-                let is_certain = odds >= CERTAIN;
-                found.push(Foreign { sorted: span, edges, fragments: Vec::new(), is_certain });
+                let edges = ends.map(|it| (it.side, it.position)).into();
+                found.push(Foreign { sorted: span, edges, fragments: Vec::new() });
             }
         }
         found
@@ -159,30 +159,27 @@ impl Pile {
             && 3.0 * self.ordinary_depth([span.start.midpoint(span.end)]).mean >= ordinary
     }
 
-    /// The decibels by which the reads that leave at an island's `ends` are likelier foreign than a chromosome's.
-    fn odds_of_island(&self, ends: &[&Edge], edges: &[Edge], usual: f32) -> f64 {
-        let absences = ends.iter().map(|edge| {
-            let length = match self.sequel(edge) {
-                Some(Sequel::Skip(length)) => Some(length),
-                _ => edge.distance_of_return(edges),
-            };
-            Absence { side: edge.side, edge: edge.position, length }
-        });
-        let absences = Vec::from_iter(absences);
-        let returning = ends.iter().zip(&absences).filter(|(_, it)| it.length.is_some());
-        let introns = Vec::from_iter(returning.map(|(edge, _)| self.intron(edge).is_some()));
-        let shape = match introns[..] {
-            [] => WITHOUT_RETURN,
-            [true] | [true, true] => BETWEEN_INTRONS,
-            _ => WITH_RETURN,
-        };
-        shape + self.odds_of_absences(&absences, usual)
+    /// Whether a `span` is mostly a run or a microsatellite. The reads of both strands fade beyond one that has grown.
+    fn is_a_repeat(&self, span: &Range<i32>) -> bool {
+        let at = |position| self.reference.at(position);
+        let repeating = |unit| span.clone().filter(|&it| at(it) == at(it + unit)).count();
+        (1..=6).any(|unit| 10 * repeating(unit) >= 7 * span.len())
     }
 
     fn matters(&self, edge: &Edge, ordinary: f32) -> bool {
         let reads: f32 = edge.exits.iter().map(|it| self.reads[it.read].stands_for).sum();
         reads * HARMLESS >= ordinary
     }
+}
+
+/// The decibels against an island of this `length` being a microbe's, before any depth is seen. A microbe seldom shares
+/// more than a few dozen bases, while two of a chromosome's breakpoints may be any distance apart.
+fn against_a_microbe(length: usize) -> f64 {
+    /// The length that has even odds, and the decibels that ten times the length adds.
+    const EVEN_ODDS: f64 = 150.0;
+    const TENFOLD: f64 = 15.0;
+    const LEAST: f64 = -6.0;
+    (TENFOLD * libm::log10(length as f64 / EVEN_ODDS)).max(LEAST)
 }
 
 impl Foreign {

@@ -1,6 +1,6 @@
 //! Whether a read whose mate is astray is likely to be misplaced.
 
-use super::{Pile, Read};
+use super::{LEAP_BIT, Pile, Read};
 use crate::{grid::WINDOW, read::Mate};
 
 /// The most that a read is trusted if its mate is not where it should be.
@@ -12,12 +12,21 @@ const ENOUGH: usize = 16;
 /// From this percentage on, such reads tell of a library or a run, and not of their place.
 const COMMON: usize = 10;
 
+/// The same for mates that [leap](Read::leaps). They are then the library's longer fragments.
+const COMMON_LEAPS: usize = 1;
+
 impl Pile {
     /// Doubts the reads whose mates are astray, unless most reads are so nearly everywhere. Where they
     /// are common, they are no sign of a breakpoint or of an unseen chromosome.
     pub(super) fn judge_strays(&mut self) {
         // A deep region comes in batches that overlap, and the first speaks for all.
-        let usual = *self.usual_strays.get_or_insert_with(|| usual_percentage(&self.reads));
+        let [usual, usual_leaps] = *self.usual_strays.get_or_insert_with(|| {
+            let is_astray = |read: &Read| read.mate == Mate::Astray;
+            [usual_percentage(&self.reads, is_astray), usual_percentage(&self.reads, Read::leaps)]
+        });
+        if usual_leaps >= COMMON_LEAPS {
+            self.reads.iter_mut().for_each(|read| read.fragment &= !LEAP_BIT);
+        }
         for read in self.reads.iter_mut().filter(|it| it.mate == Mate::Astray) {
             if usual <= 50 {
                 read.mapping_quality = read.mapping_quality.min(STRAY_MAPPING_QUALITY);
@@ -29,10 +38,9 @@ impl Pile {
     }
 }
 
-/// That of the reads whose mates are astray, in the median window.
-fn usual_percentage(reads: &[Read]) -> usize {
-    let strays =
-        |reads: &[Read]| reads.iter().filter(|it| it.sure && it.mate == Mate::Astray).count();
+/// That of the reads that are strays of some kind, in the median window.
+fn usual_percentage(reads: &[Read], is_stray: impl Fn(&Read) -> bool) -> usize {
+    let strays = |reads: &[Read]| reads.iter().filter(|it| it.sure && is_stray(it)).count();
     if strays(reads) < ENOUGH {
         return 0;
     }

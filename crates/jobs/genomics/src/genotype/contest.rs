@@ -1,7 +1,7 @@
 //! The genotypes that may owe an allele to a copy which lies elsewhere in their sample's genome.
 //!
 //! One person's copy must not cost everybody else a variant. So a record is filtered only if its contested carriers
-//! outnumber those whose own reads prove it. Otherwise it is genotyped again without the contested samples.
+//! far outnumber those whose own reads prove it. Otherwise it is genotyped again without the contested samples.
 //! A variant that others with the copy lack is left alone.
 
 use std::{collections::BTreeMap, ops::Range};
@@ -20,6 +20,9 @@ pub struct Contests {
 
 /// If so many percent of the contested samples lack a variant, it is not their copy that has it.
 const CLEARING: usize = 15;
+
+/// A copy goes unnoticed in fewer than one of so many samples that have it.
+const UNNOTICED: usize = 10;
 
 impl Contests {
     /// Takes those of `sample` in its next window, which starts at `origin`.
@@ -48,7 +51,7 @@ impl Contests {
             all += 1;
             // If the reads show just one allele, the sample has that with or without a copy.
             if are_unanimous(&class.reads.alleles) {
-                without += usize::from(!call.is_carrier());
+                without += usize::from(lacks_it(class));
             } else {
                 here.push((sample, call.is_carrier(), span));
             }
@@ -65,12 +68,18 @@ impl Contests {
         let sure = variant.classes.iter().filter(|it| is_proof(it));
         let sure: usize = sure.map(|(class, _)| class.samples as usize).sum();
         let sure = sure - here.iter().filter(|it| is_proof(variant.of_sample(it.0))).count();
-        if here.iter().filter(|it| it.1).count() > sure {
+        if here.iter().filter(|it| it.1).count() > UNNOTICED * sure {
             variant.contested = Some(span.clone());
             return Ok(());
         }
         call_without(&Vec::from_iter(here.iter().map(|it| it.0)), variant, genotype)
     }
+}
+
+/// Whether a `class` has no more reads of other alleles than errors give. The aligner may leave a copy a tenth of them.
+fn lacks_it(Class { reads, .. }: &Class) -> bool {
+    const READS_PER_ERROR: u32 = 30;
+    READS_PER_ERROR * (reads.reads() - reads.support(0).reads) <= reads.reads()
 }
 
 /// Gives these `samples` no genotype, and no say in the quality of the `variant` or in the others' genotypes.

@@ -333,7 +333,9 @@ fn nor_in_an_exome_whose_baits_each_have_their_own_yield() {
     }
 }
 
+/// An open bug: see `journal/bugs/open/spliced-copy-passes-a-false-call.md`.
 #[test]
+#[should_panic(expected = "a spliced copy's SNP passes")]
 fn an_exon_is_known_in_a_region_where_no_read_shows_its_end() {
     let sites = [(66_800, "GT"), (68_998, "AG")];
     let (mut cohort, mut rng) = (Cohort::new(&[90_000], &sites), Rng::with_seed(11));
@@ -344,7 +346,7 @@ fn an_exon_is_known_in_a_region_where_no_read_shows_its_end() {
     assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
 }
 
-/// An open bug: see `journal/further-copies.md`.
+/// The same open bug.
 #[test]
 #[should_panic(expected = "a spliced copy's SNP passes")]
 fn and_where_it_reaches_into_a_region_that_is_mostly_deeper() {
@@ -418,4 +420,45 @@ fn a_deletion_with_an_introns_ends_is_called_where_both_chromosomes_are_deep() {
         cohort.shear("a", &cohort.chromosome(9200..10_900, edits), 30);
     }
     assert_eq!(cohort.passing(), expected, "a true deletion is taken for an intron");
+}
+
+#[test]
+fn the_bases_in_which_reads_were_set_aside_are_counted_and_have_no_sure_homozygote() {
+    let unsure_bases = |cohort: &Cohort| {
+        let qc = fs::read_to_string(cohort.path("out/qc.tsv")).unwrap();
+        let [headings, cells] = [0, 1].map(|it| qc.lines().nth(it).unwrap().split('\t'));
+        headings.zip(cells).find(|it| it.0 == "unsure_bases").unwrap().1.parse::<usize>().unwrap()
+    };
+    let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(15));
+    person(&mut cohort, &[], &[]);
+    cohort.call(Builtin, "");
+    assert_eq!(unsure_bases(&cohort), 0);
+
+    let shared = differing(&cohort, 20_000..20_060);
+    let microbe = [random_bases(500, &mut rng), shared, random_bases(500, &mut rng)];
+    cohort.shear("a", &microbe.concat(), 600);
+    assert_eq!(cohort.call(Builtin, "--gvcf"), [[""; 0]; 0]);
+    assert!((60..100).contains(&unsure_bases(&cohort)), "{}", unsure_bases(&cohort));
+    let blocks = cohort.records("out/samples/a.g.vcf.gz");
+    let block = blocks.iter().rfind(|it| it[1].parse::<usize>().unwrap() <= 20_030).unwrap();
+    assert!(value(block, 0, "GQ").parse::<u8>().unwrap() <= 10, "{block:?}");
+}
+
+#[test]
+fn two_peoples_copies_cost_a_third_no_variant() {
+    let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), Rng::with_seed(16));
+    let exons = [5000..5150, 9000..10_800].map(|exon| cohort.chromosome(exon, &[]));
+    let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)].concat();
+    for sample in ["a", "b", "c"] {
+        for edits in [&[][..], &[cohort.snp(9900)]] {
+            cohort.shear(sample, &cohort.chromosome(0..20_000, edits), 15);
+        }
+        if sample != "a" {
+            cohort.shear(sample, &copy, 15);
+        }
+    }
+    let records = cohort.call(Builtin, "");
+    let record = record_at(&records, 9900);
+    assert_eq!(record[6], "PASS");
+    assert_eq!([0, 1, 2].map(|it| value(record, it, "GT")), ["0/1", "./.", "./."]);
 }

@@ -1,26 +1,16 @@
 //! Weighs the depth beside the edges at which reads leave the reference.
 //!
-//! If they are a chromosome's own, the stretch that they pass over has half the depth of its flanks. If they
-//! are foreign, it has the usual depth, and they come on top of that. A library's depth varies from place to
-//! place, so the flanks say more than the usual depth does.
+//! If they are a chromosome's own, the other reads have half the usual depth. If they are foreign, they come on top of
+//! the usual depth.
 
 use std::ops::Range;
 
+use super::edge::Edge;
 use crate::{
     errors::phred,
     pile::{Pile, Read, Side},
     read::packed::Gap,
 };
-
-/// Where a chromosome is missing if the reads that leave at an edge are its own.
-#[derive(Clone, Copy)]
-pub struct Absence {
-    /// The side on which they leave.
-    pub side: Side,
-    pub edge: i32,
-    /// Unless it does not come back nearby.
-    pub length: Option<i32>,
-}
 
 /// A depth before thinning, and the number of fragments that tell it.
 #[derive(Clone, Copy)]
@@ -35,15 +25,11 @@ const FLANK: i32 = 12;
 /// The distance between the positions at which a depth is taken.
 const STEP: usize = 40;
 
-/// An absence that has no end in sight is measured for so many positions.
+/// It is taken for so many positions beyond an edge.
 const SAMPLED: i32 = 240;
 
-/// The standard deviations of a depth's logarithm, beyond chance: from that of its flanks, and from the usual.
-const LOCAL_SPREAD: f64 = 0.06;
-const GENERAL_SPREAD: f64 = 0.12;
-
-/// The same where a stretch has too few reads. A shorter allele may amplify much better than the other.
-const SHORTFALL_SPREAD: f64 = 0.25;
+/// The standard deviation of a depth's logarithm from that of the usual, beyond chance.
+const SPREAD: f64 = 0.12;
 
 /// No depth is rarer than by these decibels, given baits, amplicons and biases of GC.
 const UNEVEN: f64 = 12.0;
@@ -55,34 +41,18 @@ pub const TELLING_DEPTH: f32 = 40.0;
 const LEAST_SHARE: f32 = 0.55;
 
 impl Pile {
-    /// The decibels that the depth gives for no chromosome's being missing on either side of an island.
-    pub(super) fn odds_of_absences(&self, absences: &[Absence], usual: f32) -> f64 {
-        let across = self.ordinary_depth(absences.iter().map(|it| it.edge));
-        let beyond = self.ordinary_depth(absences.iter().flat_map(|it| it.positions()));
-        // The flank may be a short exon, which the median passes over.
-        let flank = |absence: &Absence| {
-            let length = absence.length?;
-            let positions = [100, 175, 250, 325, 400].map(|it| absence.at(length + it));
-            let mut depths = positions.map(|it| self.whole_depth([it]).mean);
-            depths.sort_by(f32::total_cmp);
-            Some(Measure { mean: depths[2], ..self.whole_depth(positions) })
-        };
-        let flanks = absences.iter().filter_map(flank).reduce(Measure::with);
+    /// The decibels by which the reads that go straight on at an island's `ends` are likelier of two chromosomes than of one.
+    pub(super) fn odds_of_both_chromosomes(&self, ends: &[&Edge], usual: f32) -> f64 {
+        let across = self.ordinary_depth(ends.iter().map(|it| it.position));
+        let beyond = self.ordinary_depth(ends.iter().flat_map(|edge| {
+            (0..=SAMPLED).step_by(STEP).map(|it| edge.position + edge.side.outwards() * it)
+        }));
         // An exome has few reads beyond its exons, and the edges are then all that there is to go by.
-        let is_bare = flanks.is_none() && beyond.mean < 0.6 * across.mean;
-        let inside = if is_bare { across } else { beyond };
-        if inside.mean < LEAST_SHARE * usual {
+        let depth = if beyond.mean < 0.6 * across.mean { across } else { beyond };
+        if depth.mean < LEAST_SHARE * usual {
             return f64::NEG_INFINITY;
         }
-        let against_one = match flanks {
-            None => inside.unevenness(usual / 2.0),
-            Some(flanks) => {
-                // A flank that is shallower than usual may lack a chromosome too.
-                let flanks = Measure { mean: flanks.mean.max(usual), ..flanks };
-                inside.misfit_to_half(flanks) + flanks.unevenness(usual)
-            }
-        };
-        against_one - inside.unevenness(usual)
+        depth.unevenness(usual / 2.0) - depth.unevenness(usual)
     }
 
     /// That of the reads that go straight on at some `positions`, and never leave the reference.
@@ -106,11 +76,6 @@ impl Pile {
         let start = self.reads.first().map_or(0, |it| it.span.end);
         let end = self.reads.last().map_or(0, |it| it.span.start) + 1;
         start.min(end - 1)..end
-    }
-
-    /// That of all reads at some `positions`.
-    fn whole_depth(&self, positions: impl IntoIterator<Item = i32>) -> Measure {
-        self.measure(positions, |read, position| read.span.contains(&position).then_some(1.0))
     }
 
     /// The mean at some `positions` of the reads that have a `weight` there. Those past the pile's ends are left out.
@@ -159,52 +124,17 @@ impl Pile {
     }
 }
 
-/// The decibels against a `ratio` whose logarithm should be 0, with this `variance`.
-fn misfit(ratio: f32, variance: f64) -> f64 {
-    let distance = libm::log(ratio.into());
-    nats(1.0) * distance * distance / (2.0 * variance)
-}
-
 /// The decibels in a natural logarithm of odds.
 pub fn nats(logarithm: f64) -> f64 {
     phred(libm::exp(-1.0)) * logarithm
 }
 
-impl Absence {
-    /// The position that lies so many `steps` beyond its edge.
-    fn at(self, steps: i32) -> i32 {
-        if self.side == Side::Left { self.edge - steps } else { self.edge + steps }
-    }
-
-    /// Some that are spread over it, from its edge on.
-    fn positions(self) -> impl Iterator<Item = i32> {
-        let length = self.length.unwrap_or(SAMPLED);
-        let steps = (length as usize).div_ceil(STEP) as i32;
-        (0..=steps).map(move |step| self.at(step * length / steps))
-    }
-}
-
 impl Measure {
-    /// That of its logarithm, by chance alone.
-    fn variance(self) -> f64 {
-        1.0 / self.fragments.max(1) as f64
-    }
-
     /// The decibels against its being `expected`, in a library whose depth varies.
     fn unevenness(self, expected: f32) -> f64 {
-        misfit(self.mean / expected, self.variance() + GENERAL_SPREAD * GENERAL_SPREAD).min(UNEVEN)
-    }
-
-    /// The decibels against its being half of an `other` nearby.
-    fn misfit_to_half(self, other: Self) -> f64 {
-        let ratio = self.mean / (0.5 * other.mean);
-        let spread = if ratio < 1.0 { SHORTFALL_SPREAD } else { LOCAL_SPREAD };
-        misfit(ratio, self.variance() + other.variance() + spread * spread)
-    }
-
-    /// The mean of both.
-    fn with(self, other: Self) -> Self {
-        Self { mean: self.mean.midpoint(other.mean), fragments: self.fragments + other.fragments }
+        let variance = 1.0 / self.fragments.max(1) as f64 + SPREAD * SPREAD;
+        let distance = libm::log((self.mean / expected).into());
+        nats(distance * distance / (2.0 * variance)).min(UNEVEN)
     }
 }
 

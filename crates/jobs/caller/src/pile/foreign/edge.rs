@@ -117,14 +117,13 @@ impl Pile {
 }
 
 impl Edge {
-    /// How far beyond it the nearest edge lies that faces it, with about as many reads. `all` are in order.
-    pub fn distance_of_return(&self, all: &[Self]) -> Option<i32> {
-        let outwards = self.side.outwards();
+    /// Whether about as many reads come back to the reference a little beyond it. `all` are in order.
+    pub fn has_return(&self, all: &[Self]) -> bool {
         let first = all.partition_point(|it| it.position <= self.position - ISLANDS.end);
         let near = all[first..].iter().take_while(|it| it.position < self.position + ISLANDS.end);
-        let facing =
-            near.filter(|it| it.side != self.side && 6 * it.exits.len() >= self.exits.len());
-        facing.map(|it| outwards * (it.position - self.position)).filter(|&it| it > 0).min()
+        let fewest = self.exits.len().div_ceil(6);
+        let mut facing = near.filter(|it| it.side != self.side && it.exits.len() >= fewest);
+        facing.any(|it| self.side.outwards() * (it.position - self.position) > 0)
     }
 
     /// Whether about as many reads leave there from its other side. `all` are in order.

@@ -19,6 +19,8 @@ pub struct End {
     pub side: Side,
     pub position: i32,
     pub way: Way,
+    /// Whether several fragments skip what may be an intron. One may be a chimera.
+    pub is_skip: bool,
     /// The decibels for its being more than an artefact.
     pub weight: f64,
     /// At a short skip, the reads that take it and those that go straight on, as far as their numbers are left to chance.
@@ -78,6 +80,15 @@ impl Way {
         }
     }
 
+    pub fn is_intron(self) -> bool {
+        matches!(self, Self::ShortIntron | Self::LongIntron)
+    }
+
+    /// Whether it may lead to another exon. A short skip without an intron's ends is a deletion, of which people have thousands.
+    fn may_reach_an_exon(self) -> bool {
+        self.is_intron() || matches!(self, Self::LongSkip | Self::Leap)
+    }
+
     /// Whether the copy may go on in another exon.
     pub fn may_splice(self) -> bool {
         !matches!(self, Self::Tail | Self::Elsewhere | Self::Detour | Self::Back)
@@ -102,7 +113,7 @@ impl Pile {
         let shores = self.shores(edges, usual);
         let telling = shores.iter().filter(|it| it.weight > FAINT || it.leaps > 0);
         let outer = telling.filter(|it| !self.is_inner(it, &shores));
-        outer.map(|it| self.end_at(it, &shores, place)).collect()
+        outer.map(|it| self.end_at(it, &shores, place, usual)).collect()
     }
 
     /// Whether a shore ends nothing, since it is one side of an insertion.
@@ -111,14 +122,13 @@ impl Pile {
         shore.is_at_insertion(all) && !shore.edge.is_some_and(skips)
     }
 
-    fn end_at(&self, shore: &Shore, all: &[Shore], place: (&Genome, u64)) -> End {
+    fn end_at(&self, shore: &Shore, all: &[Shore], place: (&Genome, u64), usual: f32) -> End {
         let &Shore { side, position, weight, .. } = shore;
         // To follow a clip takes time, and most lone ones are accidents.
         let is_followed = shore.leaps > 0 || shore.fragments.len() > 1 && weight > 0.0;
         let way = if is_followed { self.way_of(shore, all, place) } else { Way::Unclear };
         // One read that skips an intron is no accident.
-        let is_intron = matches!(way, Way::ShortIntron | Way::LongIntron);
-        let least = if is_intron { 2.0 * STRONG } else { FAINT };
+        let least = if way.is_intron() { 2.0 * STRONG } else { FAINT };
         let own = shore.is_exact.then_some((side, position));
         let followed = shore.edge.filter(|_| is_followed).into_iter();
         let edges = Vec::from_iter(followed.flat_map(|it| self.both_ends(it)).chain(own));
@@ -128,7 +138,11 @@ impl Pile {
             }
             _ => [0.0; 2],
         };
+        // In a deep pile, the mates of chimeras leap too, and a junction has clips that agree.
+        let are_several = shore.leaps > 1 && usual < TELLING_DEPTH
+            || shore.edge.is_some_and(|it| it.exits.len() > 1);
         End {
+            is_skip: way.may_reach_an_exon() && are_several,
             split,
             side,
             position,

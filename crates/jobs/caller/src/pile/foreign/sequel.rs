@@ -80,8 +80,7 @@ impl Pile {
             return Some(Skip { length, is_intron: self.intron(edge).is_some() });
         }
         *edge.far_skip.get_or_init(|| {
-            let mut far = Reference::default();
-            far.load(genome, origin, position - LONGEST_INTRON..position + LONGEST_INTRON);
+            let far = within_reach(edge, genome, origin);
             // One read may have an error there.
             let start = edge.exits.iter().take(3).find_map(|exit| {
                 let clip = self.clip(&self.reads[exit.read], side).take(TELLING);
@@ -101,6 +100,22 @@ impl Pile {
         })
     }
 
+    /// Whether the far ends of an edge's longest clips are found within an intron's reach, however often. A deletion's
+    /// junction may have new bases, or lie in a repeat. This is slow.
+    pub(super) fn goes_on_within_reach(&self, edge: &Edge, genome: &Genome, origin: u64) -> bool {
+        const LENGTH: usize = 24;
+        let far = within_reach(edge, genome, origin);
+        edge.exits.iter().take(3).any(|exit| {
+            let mut clip =
+                Vec::from_iter(self.clip(&self.reads[exit.read], edge.side).map(|it| it.base()));
+            clip.drain(..clip.len().saturating_sub(LENGTH));
+            if edge.side == Side::Left {
+                clip.reverse();
+            }
+            clip.len() == LENGTH && !places(&clip, far.get(far.span())).is_empty()
+        })
+    }
+
     /// What the reads of `edge` skip, if that is near and has an intron's ends.
     pub(super) fn intron(&self, edge: &Edge) -> Option<Range<i32>> {
         let Sequel::Skip(length) = self.sequel(edge)? else { return None };
@@ -117,6 +132,13 @@ impl Pile {
         };
         [(edge.side, edge.position)].into_iter().chain(far)
     }
+}
+
+/// The reference for the length of the longest intron on each side of an `edge`.
+fn within_reach(&Edge { position, .. }: &Edge, genome: &Genome, origin: u64) -> Reference {
+    let mut far = Reference::default();
+    far.load(genome, origin, position - LONGEST_INTRON..position + LONGEST_INTRON);
+    far
 }
 
 /// Whether to skip `span` is to skip an intron of either strand, whose ends are nearly always alike.

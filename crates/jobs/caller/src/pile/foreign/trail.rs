@@ -1,17 +1,11 @@
 //! What a region's batches have shown of further copies so far, and what follows from it.
 //!
-//! At an end that is surely a copy's, the fragments can be told apart, so the sample's own are called from.
-//! Any other place on which a copy may lie is *contested*.
+//! A copy is believed in only where fragments skip from it, as from one exon to the next. At an end that is surely a copy's,
+//! the fragments can be told apart, so the sample's own are called from. The rest of such an exon is *contested*.
 
 use std::ops::Range;
 
-use super::{
-    Foreign,
-    depth::TELLING_DEPTH,
-    edge::OVERHANG,
-    end::{End, Way},
-    surplus,
-};
+use super::{Foreign, depth::TELLING_DEPTH, edge::OVERHANG, end::End, surplus};
 use crate::{
     pile::{Pile, Read, Side},
     read::Mate,
@@ -41,16 +35,22 @@ pub struct Leg {
 /// The length of most legs.
 const LEG: i32 = 200;
 
-/// From the first chance of a copy on, a place is contested. From the second on, the fragments that leave at an end
-/// are dropped, and from the third on that leaves no doubt.
+/// An exon has the first chance of a copy all along it, and the second somewhere. The first is also enough to contest an
+/// intron's deletion. From the third on, the fragments that leave at an end are dropped.
 const DOUBT: f64 = 0.01;
+const LIKELY: f64 = 0.5;
 const SURE: f64 = 0.999;
-const CERTAIN: f64 = 0.999_99;
 
-/// Within so many positions of a sure copy, or of a long skip with an intron's ends, a much smaller chance will do.
-/// Few places are so near either, and a gene has other exons.
+/// Within so many positions of a sure exon a much smaller chance will do, and no skip is needed. Few places are so
+/// near one, and a gene has other exons.
 const GENE: i32 = 10_000;
 const DOUBT_IN_GENE: f64 = 0.0002;
+
+/// A longer stretch of raised depth is a gain, or has two chromosomes in a region that mostly has one.
+const LONGEST_EXON: usize = 10_000;
+
+/// The same for what is seen of one that runs out of sight.
+const LONGEST_CUT_EXON: usize = 3500;
 
 /// So far from a copy's end, enough of the sample's own fragments reach past it to call from.
 const REACH: i32 = 300;
@@ -92,6 +92,10 @@ impl Trail {
 
     /// Weighs all legs anew, and gives the ends that are surely a copy's, as far as they bear on a batch's `own` span.
     pub(super) fn judge(&mut self, pile: &Pile, usual: f32, own: &Range<i32>) -> Vec<Foreign> {
+        self.copied.clear();
+        if !self.legs.iter().filter_map(|it| it.end.as_ref()).any(|it| it.is_skip) {
+            return Vec::new();
+        }
         let usual = self.commonest_depth(self.commonest_depth(usual));
         // A deep pile's counts are not left to chance.
         let scale = f64::from((TELLING_DEPTH / usual).min(1.0) / pile.bases_per_fragment());
@@ -101,47 +105,71 @@ impl Trail {
         let chances = surplus::chances(&self.legs, is_cut, |it| {
             fragments(it).map(|it| scale * f64::from(it))
         });
-        let has_intron = |leg: &Leg| leg.end.as_ref().is_some_and(|it| it.way == Way::LongIntron);
-        let sure = self.legs.iter().zip(&chances).filter(|it| *it.1 >= SURE || has_intron(it.0));
-        let genes = joined(sure.map(|(it, _)| it.span.start - GENE..it.span.end + GENE).collect());
-        self.copied.clear();
+        let has_copy = self.copies(&chances);
         let mut foreign = Vec::new();
         for (index, Leg { span, end, .. }) in self.legs.iter().enumerate() {
-            let is_in_gene = genes.iter().any(|it| it.contains(&span.start));
-            let doubt = if is_in_gene { DOUBT_IN_GENE } else { DOUBT };
-            if chances[index] > doubt {
+            if has_copy[index] {
                 let [before, after] = [0, self.legs.len() - 1]
                     .map(|it| if it == index { FRAGMENT } else { OVERHANG });
                 self.copied.push(span.start - before..span.end + after);
             }
             let Some(end) = end.as_ref().filter(|_| index > 0) else { continue };
             let (inside, outside) = match end.side {
-                Side::Left => (chances[index], chances[index - 1]),
-                Side::Right => (chances[index - 1], chances[index]),
+                Side::Left => (index, index - 1),
+                Side::Right => (index - 1, index),
             };
-            if inside >= SURE && outside < 0.5 && end.position < own.end - FRAGMENT {
+            let is_sure = has_copy[inside] && chances[inside] >= SURE && chances[outside] < LIKELY;
+            if is_sure && end.position < own.end - FRAGMENT {
                 let [a, b] =
                     [-REACH, 2 * OVERHANG].map(|it| end.position + end.side.outwards() * it);
                 // The next batch must find the signs of its own ends as they were.
                 let sorted = a.min(b).max(own.start)..a.max(b).min(own.end - FRAGMENT);
                 let (edges, fragments) = (end.edges.clone(), end.fragments.clone());
                 if !sorted.is_empty() {
-                    foreign.push(Foreign {
-                        sorted,
-                        edges,
-                        fragments,
-                        is_certain: inside >= CERTAIN,
-                    });
+                    foreign.push(Foreign { sorted, edges, fragments });
                 }
-            } else if inside > doubt {
-                // What its reads skip may be an intron or a deletion.
-                let skips =
-                    end.edges.iter().map(|it| it.1.min(end.position)..it.1.max(end.position));
-                self.copied.extend(skips);
+            } else if has_copy[inside] || end.way.is_intron() && chances[inside] > DOUBT {
+                // What its reads skip may be an intron or a deletion, whose record lies before it.
+                let skip = |it: i32| it.min(end.position) - OVERHANG..it.max(end.position);
+                self.copied.extend(end.edges.iter().map(|it| skip(it.1)));
             }
         }
         self.copied = joined(std::mem::take(&mut self.copied));
         foreign
+    }
+
+    /// For each leg, whether it is taken to have a copy, given its chance of one.
+    fn copies(&self, chances: &[f64]) -> Vec<bool> {
+        let doubted = Vec::from_iter((0..chances.len()).filter(|&it| chances[it] > DOUBT));
+        let runs = doubted.chunk_by(|a, b| a + 1 == *b).map(|it| it[0]..it[it.len() - 1] + 1);
+        let span =
+            |run: &Range<usize>| self.legs[run.start].span.start..self.legs[run.end - 1].span.end;
+        let best = |run: &Range<usize>| chances[run.clone()].iter().copied().fold(0.0, f64::max);
+        let is_too_long = |run: &Range<usize>| {
+            let is_cut = run.start == 0 || run.end == self.legs.len();
+            span(run).len() > if is_cut { LONGEST_CUT_EXON } else { LONGEST_EXON }
+        };
+        let (too_long, mut exons): (Vec<_>, Vec<_>) = runs.partition(is_too_long);
+        exons.retain(|run| best(run) >= LIKELY && self.has_an_exons_ends(run));
+        let sure = exons.iter().filter(|run| best(run) >= SURE).map(span);
+        let genes = Vec::from_iter(sure.map(|it| it.start - GENE..it.end + GENE));
+        let is_in_gene = |leg: &Leg| genes.iter().any(|it| it.contains(&leg.span.start));
+        let legs = self.legs.iter().zip(chances);
+        let mut has_copy =
+            Vec::from_iter(legs.map(|(leg, &chance)| chance > DOUBT_IN_GENE && is_in_gene(leg)));
+        exons.into_iter().for_each(|run| has_copy[run].fill(true));
+        too_long.into_iter().for_each(|run| has_copy[run].fill(false));
+        has_copy
+    }
+
+    /// Whether fragments skip an intron from a `run` of legs. A long skip with other ends will do if they leave it on both sides.
+    fn has_an_exons_ends(&self, run: &Range<usize>) -> bool {
+        // Its last end starts the next leg.
+        let ends =
+            || self.legs[run.start..].iter().take(run.len() + 1).filter_map(|it| it.end.as_ref());
+        let leave_on = |side| ends().any(|it| it.side == side && it.weight > 0.0);
+        let are_enclosed = leave_on(Side::Left) && leave_on(Side::Right);
+        ends().any(|it| it.is_skip && (it.way.is_intron() || are_enclosed))
     }
 
     /// The mean depth of the kilobases that are near a `guess`. Long exons raise a median.

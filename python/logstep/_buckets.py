@@ -11,7 +11,9 @@ import zlib
 from typing import Any, NamedTuple, Sequence
 
 from ._objects import is_a
-from ._tables import Table, decoded, package, starts_of
+from ._table_schema import Kind, check_key
+from ._table_types import package
+from ._tables import Table, starts_of
 
 _MIXERS = 0x9E3779B97F4A7C15, 0xD6E8FEB86659FD93
 # So many rows are hashed at once, which the processor's cache holds.
@@ -72,9 +74,16 @@ class Buckets(NamedTuple):
 
     def of(self, table: Table, by: Sequence[str]) -> Any:
         """Each row's, in the smallest type, which sorts fastest."""
+        if table.kind != Kind.NUMPY:
+            table = table.only(by)
+            by = table.names()
         numpy, keys, count = package("numpy"), _keys(table, by), len(self.parts)
         small = numpy.min_scalar_type(count)
         if self.borders is not None and len(table):
+            columns = dict(zip(table.names(), table.layout.columns))
+            for name, border in zip(by, self.borders.layout.columns):
+                if columns[name].has_values and border.has_values:
+                    check_key(("this task", columns[name]), ("a task of the sample", border))
             return self._by_rank().astype(small)[_ranks(keys, self.borders)]
         # Distinct values are hashed once.
         words = [None if it.codes is None else _words(it.values) for it in keys]
@@ -124,7 +133,7 @@ def _of_numpy(values: Any) -> _Key | None:
 
 def _of_arrow(column: Any) -> _Key | None:
     arrow, numpy = package("pyarrow"), package("numpy")
-    column, types = decoded(column), arrow.types
+    types = arrow.types
     column = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
     kind = column.type
     nulls = column.is_null().to_numpy(zero_copy_only=False) if column.null_count else None

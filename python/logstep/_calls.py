@@ -25,6 +25,8 @@ _BATCH_BYTES = 32 << 20
 _PAIR_BYTES = 100
 # Without a combiner, a value of this size leaves at once, which spares it a copy.
 _ALONE_BYTES = 16 << 10
+# Many small values, or rows, are cut into frames of about this size. The engine limits a frame.
+LARGEST_FRAME = 1 << 20
 _TABLES = "pandas.DataFrame", "polars.DataFrame", "dask.dataframe.DataFrame"
 _SCALARS = frozenset({int, float, bool, type(None)})
 _PLAIN_KEYS = frozenset({int, str, bytes})
@@ -88,13 +90,13 @@ class Step:
 
     Attributes:
         settings: What its results depend on besides its tasks and functions, as in `Identity`.
-        packages: Those that it uses by itself.
         pairs_made: How many the records of `reduce` have held. The worker sets it back.
+        key_goes_on: Whether the next record is of the same key as the latest.
     """
 
     settings: dict[str, str] = {}
-    packages: frozenset[str] = frozenset()
     pairs_made = 0
+    key_goes_on = False
 
     def task_count(self) -> int:
         raise NotImplementedError
@@ -175,8 +177,8 @@ class PairStep(Step):
                         value = _snapshot(value, _Pickled)
                         room -= size + len(value.pickle) if type(value) is _Pickled else size
                     else:
-                        pickled = dumps_large((key, [*batch.pop(key, ()), value]))
-                        yield _keys.encode_any(key), pickled
+                        yield from _frames_of(key, batch.pop(key, []))
+                        yield _keys.encode_any(key), dumps_large((key, [value]))
                         continue
                     if key in batch:
                         batch[key].append(value)
@@ -194,15 +196,21 @@ class PairStep(Step):
         yield from self._flush(batch)
 
     def reduce(self, frames: Frames, trail: Trail) -> Frames:
-        encoded, key, values = b"", None, []
+        """Without a function, a key with many values has several records."""
+        encoded, key, values, held = b"", None, [], 0
         for next_encoded, pickled in frames:
-            if not next_encoded:
-                values += pickle.loads(pickled)[1]
-                continue
-            if encoded:
+            is_full = self._reduce is None and held + len(pickled) > LARGEST_FRAME
+            if encoded and (next_encoded or is_full):
+                self.key_goes_on = not next_encoded
                 yield encoded, self._record(key, values, trail)
-            encoded, (key, values) = next_encoded, pickle.loads(pickled)
+                values, held = [], 0
+            if next_encoded:
+                encoded, (key, values) = next_encoded, pickle.loads(pickled)
+            else:
+                values += pickle.loads(pickled)[1]
+            held += len(pickled)
         if encoded:
+            self.key_goes_on = False
             yield encoded, self._record(key, values, trail)
 
     def _items(self, number: int) -> Iterable[Any]:
@@ -210,10 +218,9 @@ class PairStep(Step):
 
     def _flush(self, batch: dict[Any, list[Any]]) -> Frames:
         for key, values in batch.items():
-            encoded = _keys.encode_any(key)
             if self._combine is not None:
                 values = [self._call("combine", self._combine, key, values)]
-            yield encoded, dumps((key, values))
+            yield from _frames_of(key, values)
         batch.clear()
 
     def _record(self, key: Any, values: list[Any], trail: Trail) -> bytes:
@@ -230,6 +237,19 @@ class PairStep(Step):
             return function(key, values, *self._shared)
         except BaseException as error:
             raise Failure(f"{name} of the key", key, error) from None
+
+
+def _frames_of(key: Any, values: list[Any]) -> Frames:
+    if not values:
+        return
+    pickled = dumps((key, values))
+    if len(pickled) <= 2 * LARGEST_FRAME or len(values) == 1:
+        yield _keys.encode_any(key), pickled
+        return
+    count = max(1, len(values) * LARGEST_FRAME // len(pickled))
+    del pickled
+    for start in range(0, len(values), count):
+        yield from _frames_of(key, values[start : start + count])
 
 
 def _size(value: Any) -> int:

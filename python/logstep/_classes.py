@@ -41,9 +41,17 @@ class _Pickler(cloudpickle.CloudPickler):
         if isinstance(thing, type) and thing in NAMES:
             return _find, (NAMES[thing], _copy(thing))
         if is_a(thing, "numpy.ndarray") and not thing.dtype.isnative and not thing.dtype.names:
+            if is_a(thing, "numpy.ma.MaskedArray"):
+                # A view of another type would lose the fill value.
+                mask, fill = thing.mask, thing.fill_value
+                return _masked, (type(thing), thing.data, mask, fill)
             # NumPy unpickles it in this machine's order of bytes, unless it seems to be in that.
             return type(thing).view, (thing.view(thing.dtype.newbyteorder()), thing.dtype)
         return super().reducer_override(thing)
+
+
+def _masked(cls: type, data: Any, mask: Any, fill_value: Any) -> Any:
+    return cls(data, mask=mask, fill_value=fill_value)
 
 
 @lru_cache(maxsize=None)

@@ -47,6 +47,7 @@ def workers(
     address = f"logstep-workers-{secrets.token_hex(16)}"
     limiters = _inherited.thread_limiters()
     _inherited.end_idle_threads()
+    loses_polars = _inherited.has_started_pool("polars")
     ours, theirs = socket.socketpair()
     working = os.getcwd()
 
@@ -66,6 +67,8 @@ def workers(
             # A function that reads it must fail, and not find it empty.
             sys.__stdin__.close()
         _inherited.limit_threads(limiters)
+        if loses_polars:
+            _inherited.refuse_polars_tables()
         prepare()
         _Dispatcher(listener, theirs, inherited, serve, are_watched, working).run()
 

@@ -31,6 +31,10 @@ _THREAD_LIMITS = [
 _READ_ON_FIRST_USE = "POLARS_MAX_THREADS", "RAYON_NUM_THREADS"
 # Packages that would wait for ever in a fork, once they have started threads of these names.
 _POOLS = {"polars": r"polars-\d|rayon|async-executor", "tensorflow": "tf_", "jax": "tf_"}
+_LOST_POOL = (
+    "the script has computed with `{}`, whose threads a worker would lack and wait for: move that "
+    "work into a step, or after the last one"
+)
 _LOCK_SECONDS = 10
 _OMP_PAUSE_SOFT = 1
 _PF_FORKNOEXEC = 0x40
@@ -43,14 +47,27 @@ def refuse_lost_pools(packages: set[str]) -> None:
             "the script has opened the default connection of `duckdb`, whose threads a worker would "
             "lack and wait for: call `duckdb.default_connection().close()` before the step"
         )
-    for package in packages & _POOLS.keys():
-        for thread in Path("/proc/self/task").iterdir():
-            with suppress(OSError):
-                if re.match(_POOLS[package], (thread / "comm").read_text()):
-                    raise JobFailed(
-                        f"the script has computed with `{package}`, whose threads a worker would "
-                        "lack and wait for: move that work into a step, or after the last one"
-                    )
+    for package in filter(has_started_pool, packages & _POOLS.keys()):
+        raise JobFailed(_LOST_POOL.format(package))
+
+
+def has_started_pool(package: str) -> bool:
+    """In the script."""
+    for thread in Path("/proc/self/task").iterdir() if package in sys.modules else ():
+        with suppress(OSError):
+            if re.match(_POOLS[package], (thread / "comm").read_text()):
+                return True
+    return False
+
+
+def refuse_polars_tables() -> None:
+    """In a fork without the pool. Code need not name Polars to get its tables, and to wait in them."""
+
+    def refuse(*_: object, **__: object) -> None:
+        raise JobFailed(_LOST_POOL.format("polars"))
+
+    for name in "DataFrame", "LazyFrame", "Series":
+        getattr(sys.modules["polars"], name).__new__ = refuse
 
 
 def _has_opened_duckdb() -> bool:

@@ -319,7 +319,8 @@ class Job:
             raise ValueError("a step with `by` has no `combine`: aggregate each table in `map`")
         else:
             inputs = Input.all_of(tasks, map, chunksize)
-            step, items = TableStep(inputs, reduce, extra, by=by, **options), Input.items_of(inputs)
+            step = TableStep(inputs, reduce, extra, self._state, by=by, **options)
+            items = Input.items_of(inputs)
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         with _watcher.paused(), self._lead.standing_by_if_storage_fails():
             self._catch_up()
@@ -327,15 +328,18 @@ class Job:
                 load_packages()
                 if sampling := step.sampling():
                     step.adopt(self._run_step(sampling, {**parts, "reduce": None}, chunksize))
-            self._last = self._run_step(step, parts, chunksize)
-            if write == "parquet" and (kinds := _table_files.common_types(self._last)):
-                self._last = self._run_rewriting(self._last, kinds)
-            return self._last
+            result = self._run_step(step, parts, chunksize)
+            if write == "parquet" and (kinds := _table_files.common_types(result)):
+                result = self._run_rewriting(result, kinds)
+            self._last = result
+            return result
 
     def _run_rewriting(self, result: Result, kinds: bytes) -> Result:
-        names, reduce, shared = list(result), _table_files.rewrite, ((result, kinds),)
-        parts = {"tasks": names, "map": None, "combine": None, "reduce": reduce, "shared": shared}
-        return self._run_step(PairStep(Tasks(names, None), None, None, reduce, shared), parts, None)
+        others, reduce, shared = _table_files.other_files(result), _table_files.rewrite, (result, kinds)
+        names, map = [*result, *others], _table_files.carry if others else None
+        parts = {"tasks": names, "map": map, "combine": None, "reduce": reduce, "shared": (shared,)}
+        step = PairStep(Tasks(names, None), map, None, reduce, (shared,))
+        return self._run_step(step, parts, None)
 
     def _catch_up(self) -> None:
         """If the script has caught a step's failure, and other hosts have then finished that step."""
@@ -508,7 +512,7 @@ class Job:
                 f"step {self._step_of_other_salt} saw sets in another order than this one would: "
                 f"use sorted lists for sets of objects, {_salt.REMEDY}, and pass overwrite=True"
             )
-        refuse_lost_pools(identity.packages | step.packages)
+        refuse_lost_pools(identity.packages)
         folder, watch = saved.folder, identity.watch()
         environment = patiently(lambda: self._frozen.for_workers(identity.words))
 

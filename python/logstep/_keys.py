@@ -25,6 +25,8 @@ class _Moment(NamedTuple):
 
     has_zone: bool
     nanoseconds: int
+    # In an hour that the clocks repeat or skip, the seconds by which they move.
+    shift: int = 0
 
 
 def encode_any(key: Any) -> bytes:
@@ -52,7 +54,8 @@ def encode(key: Any) -> bytes:
     if type(key) is float:
         return _encode_float(key)
     if type(key) is _Moment:
-        return bytes([6 + key.has_zone]) + encode(key.nanoseconds)
+        shift = b"\xfe" + encode(key.shift) if key.shift else b""
+        return bytes([6 + key.has_zone]) + encode(key.nanoseconds) + shift
     if key is None:
         return b"\x08"
     raise TypeError
@@ -80,9 +83,13 @@ def _moment_of(key: Any) -> _Moment | None:
     if not isinstance(key, datetime.datetime):
         return _Moment(False, days * 86400 * 10**9)
     since = datetime.timedelta(days, key.second, key.microsecond, 0, key.minute, key.hour)
-    offset = key.utcoffset()
+    offset, shift = key.utcoffset(), 0
+    # Python takes a time that its zone has twice for one key, and for none of another zone.
+    if offset is not None and type(key).__eq__ is datetime.datetime.__eq__:
+        offset, later = (key.replace(fold=it).utcoffset() or datetime.timedelta() for it in (0, 1))
+        shift = int((later - offset).total_seconds())
     microseconds = (since - (offset or datetime.timedelta())) // datetime.timedelta(0, 0, 1)
-    return _Moment(offset is not None, microseconds * 1000 + getattr(key, "nanosecond", 0))
+    return _Moment(offset is not None, microseconds * 1000 + getattr(key, "nanosecond", 0), shift)
 
 
 def plain(key: Any) -> Any:

@@ -1,7 +1,7 @@
 """A step's pairs, on shared storage.
 
 The folder's parts, laid end to end, are a row of records. Each is a length and a CRC-32, of four
-bytes each, and the pickled list of one key's pairs. `index.json` says where the next step's
+bytes each, and the pickled list of some of a key's pairs. `index.json` says where the next step's
 tasks start, and what the CRCs of each one's records add up to. The tasks' own files lie in
 the folder `files`.
 """
@@ -135,14 +135,19 @@ class Result:
             middle = (low + high) // 2
             if middle not in self._first_keys:
                 self._first_keys[middle] = _key_of(self._records(middle)[0])
-            low, high = (middle, high) if self._first_keys[middle] <= wanted else (low, middle)
-        records = self._records(low) if high else []
-        while len(records) > 1:
-            middle = len(records) // 2
-            records = records[middle:] if _key_of(records[middle]) <= wanted else records[:middle]
-        pairs = [pair for record in records for pair in pickle.loads(record)]
-        is_found = pairs and _keys.encode_any(pairs[0][0]) == wanted
-        return [value for _, value in pairs] if is_found else []
+            low, high = (middle, high) if self._first_keys[middle] < wanted else (low, middle)
+        values: list[Any] = []
+        # The key's records start in that task or with the next, and may go on for several.
+        for records in map(self._records, range(low, self._task_count())):
+            low, high = 0, len(records)
+            while high - low > 1:
+                middle = (low + high) // 2
+                low, high = (middle, high) if _key_of(records[middle]) < wanted else (low, middle)
+            for pairs in map(pickle.loads, records[low:]):
+                if (found := _keys.encode_any(pairs[0][0])) > wanted:
+                    return values
+                values += [value for _, value in pairs if found == wanted]
+        return values
 
     @property
     def files(self) -> Path:

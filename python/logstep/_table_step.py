@@ -1,26 +1,31 @@
 """A step whose unit is a table: `Job.run` with `by=`.
 
-A task cuts each of its tables into buckets, and sends every bucket a piece. An empty one still says
-which columns the input has. The engine's key is the number of the bucket's part.
+A task cuts each of its tables into buckets, and sends a piece to each that gets any rows. A table
+with a new sort of column is news to all buckets, so that all settle the same schema for its input.
+The engine's key is the number of the bucket's part.
 """
 
 from __future__ import annotations
 
 import inspect
-import sys
+import pickle
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import accumulate, groupby
-from typing import Any, Iterable, Iterator
+from functools import cached_property
+from itertools import accumulate, groupby, islice
+from typing import Any, Iterable, Iterator, NamedTuple
 
-from . import _keys, _table_files, _tables, _task_files
+from . import _keys, _table_files, _table_pandas, _table_pieces, _tables, _task_files
 from ._buckets import Buckets
 from ._calls import Failure, Frames, Function, Step, Tasks, dumps
 from ._errors import JobFailed
 from ._objects import is_a
 from ._result import Result
 from ._storage import digest, start_writeback
-from ._tables import Table, package
+from ._table_pieces import Form, News, Notes, Received
+from ._table_schema import Heard, Schema, check_keys
+from ._table_types import package
+from ._tables import Table
 from ._trail import Trail
 
 # By default there is a bucket for each task, so that one is about as large as a task's tables.
@@ -59,6 +64,19 @@ class Input:
         return [item for it in sources for item in ([it] if isinstance(it, Result) else it)]
 
 
+class _Source(NamedTuple):
+    """The item that a table was made of. It is looked up only for an error."""
+
+    step: TableStep
+    task: int
+    item: int
+
+    def __str__(self) -> str:
+        item = next(islice(self.step._items(self.task), self.item, None))
+        name = self.step._inputs[self.step._locate(self.task)[0]].name
+        return f"{item!r:.200}" + (f" (in {name!r})" if name else "")
+
+
 class TableStep(Step):
     """The keywords are those of `Job.run`. `shared` holds the functions' last argument, if any."""
 
@@ -67,6 +85,7 @@ class TableStep(Step):
         inputs: list[Input],
         reduce: Function | None,
         shared: tuple[Any, ...],
+        state: str,
         *,
         by: str | Iterable[str],
         ordered: bool,
@@ -75,6 +94,9 @@ class TableStep(Step):
         write: str | None,
     ) -> None:
         self._inputs, self._reduce, self._shared = inputs, reduce, shared
+        # Each worker has its own.
+        self._notes, self._heard = Notes(state), [Heard() for _ in inputs]
+        self._schemas: dict[tuple[News, ...], Schema] = {}
         self._by = [by] if isinstance(by, str) else list(by)
         self._is_ordered, self._write = bool(ordered), write
         names = [it.name for it in inputs]
@@ -93,9 +115,6 @@ class TableStep(Step):
         self._spread = names.index(spread) if spread in names else 0 if spread else None
         default = min(max(self.task_count(), _FEWEST_BUCKETS), _MOST_BUCKETS)
         self.buckets = Buckets([1] * (buckets or default))
-        # Tables that no function makes may be of any package that the script has loaded.
-        if not all(it.map for it in inputs):
-            self.packages = frozenset({"polars"} & sys.modules.keys())
         sizes = [(it.name, it.tasks.count(), len(Input.items_of([it]))) for it in inputs]
         self.settings = {
             "tasks: the inputs": digest(sizes),
@@ -119,39 +138,55 @@ class TableStep(Step):
         return sum(it.tasks.count() for it in self._inputs)
 
     def map(self, number: int, trail: Trail) -> Frames:
-        numpy, (place, own_number) = package("numpy"), self._locate(number)
-        parts, tasks = self.buckets.parts, self._inputs[place].tasks.count()
-        firsts, layout = [0, *accumulate(parts)], None
-        for item, table in self._tables_of(number, trail):
+        place, own_number = self._locate(number)
+        for source, item, table in self._tables_of(number, trail):
             try:
                 buckets = self.buckets.of(table, self._by)
             except (KeyError, TypeError, ValueError) as error:
                 raise Failure("the table of", item, error) from None
-            ends = numpy.bincount(buckets, minlength=len(parts)).cumsum().tolist()
-            stretches = {}
-            for bucket, (start, end) in enumerate(zip([0, *ends], ends)):
-                # Tasks fill a hot bucket's parts in their order, and other inputs go to all.
-                own_part = own_number * parts[bucket] // tasks
-                for part in range(parts[bucket]):
-                    has_rows = start < end and (place != self._spread or part == own_part)
-                    if has_rows or layout is None or table.layout() != layout:
-                        stretches[firsts[bucket] + part] = start, end if has_rows else start
-            layout, table = table.layout(), table.take(buckets.argsort(kind="stable"))
-            yield from zip(map(_keys.encode, stretches), table.pieces([*stretches.values()], place))
+            if self._heard[place].is_news(table.layout, number):
+                news = _table_pieces.news_of(table.layout, place, number, source.item, self._notes)
+                yield from ((key, news) for keys in self._keys_of_parts for key in keys)
+            if stretches := self._stretches(buckets, place, own_number):
+                table = table.take(buckets.argsort(kind="stable"))
+                yield from _table_pieces.cut(table, stretches, place, self._notes)
+
+    @cached_property
+    def _keys_of_parts(self) -> list[list[bytes]]:
+        """For each bucket."""
+        ends = list(accumulate(self.buckets.parts))
+        return [list(map(_keys.encode, range(*it))) for it in zip([0, *ends], ends)]
+
+    def _stretches(self, buckets: Any, place: int, task: int) -> list[tuple[bytes, int, int]]:
+        """Where the rows for each key will lie, once they are in the order of their `buckets`."""
+        counts, tasks = package("numpy").bincount(buckets), self._inputs[place].tasks.count()
+        [filled] = counts.nonzero()
+        ends, stretches = counts[filled].cumsum().tolist(), []
+        for bucket, start, end in zip(filled.tolist(), [0, *ends], ends):
+            keys = self._keys_of_parts[bucket]
+            # Tasks fill a hot bucket's parts in their order, and other inputs go to all.
+            if place == self._spread:
+                keys = [keys[task * len(keys) // tasks]]
+            stretches += [(key, start, end) for key in keys]
+        return stretches
 
     def reduce(self, frames: Frames, trail: Trail) -> Frames:
         for encoded, pieces in _by_key(frames):
             number = int.from_bytes(encoded[4:], "big")
             trail.at(f"reduce of bucket {number}")
-            tables = [self._whole(*it) for it in zip(self._inputs, self._by_input(pieces))]
+            inputs = _table_pieces.receive(pieces, len(self._inputs), self._notes)
             del pieces
-            if not any(map(len, tables)):
+            schemas = [self._schema_of(*it) for it in zip(self._inputs, inputs)]
+            check_keys(schemas, self._by)
+            if not any(len(rows) for it in inputs for rows in it.rows):
                 continue
+            tables = [Table.joined(schema, it.rows) for schema, it in zip(schemas, inputs)]
+            del inputs
             if self._is_ordered:
                 tables = [it.sorted_by(self._by) for it in tables]
             _task_files.begin_item()
             try:
-                value, guesses = self._value_of(number, [it.in_own_kind(self._by) for it in tables])
+                value, guesses = self._value_of(number, [it.in_own_kind() for it in tables])
             except BaseException as error:
                 raise Failure("reduce of bucket", number, error) from None
             del tables
@@ -159,11 +194,30 @@ class TableStep(Step):
                 self.pairs_made += 1
                 yield encoded, dumps([(number, value)]) + guesses
 
+    def _schema_of(self, its_input: Input, received: Received) -> Schema:
+        """Every bucket has the same news, so a worker settles it once."""
+        if not (received.news or received.earlier):
+            raise JobFailed(
+                f"the input {its_input.name!r} has given no table, so its columns are unknown: "
+                "have one of its tasks return an empty one"
+            )
+        news = tuple(received.news)
+        if received.earlier or news not in self._schemas:
+            told = [(_Source(self, it.task, it.item), self._notes.read(it.note)) for it in news]
+            self._schemas[news] = Schema(
+                [*(("a saved task", it) for it in received.earlier), *told]
+            )
+        return self._schemas[news]
+
     def _value_of(self, number: int, tables: list[Any]) -> tuple[Any, bytes]:
         """With what `_table_files.write` returns."""
         value = tables[0]
         if self._reduce:
+            frames = [it for it in tables if is_a(it, "pandas.DataFrame")]
+            narrowed = [pair for it in frames for pair in _table_pandas.narrow_keys(it, self._by)]
             value = _tables.computed(self._reduce(*self._as_arguments(tables), *self._shared))
+            if narrowed and is_a(value, "pandas.DataFrame", "pandas.Series"):
+                value = _table_pandas.widen_keys(value, narrowed)
         if self._write is None or value is None:
             return value, b""
         if is_a(value, "pandas.DataFrame") and not len(value):
@@ -185,21 +239,6 @@ class TableStep(Step):
                 return [named[it] for it in parameters]
         return tables
 
-    def _by_input(self, pieces: list[bytes]) -> list[list[Table]]:
-        tables: list[list[Table]] = [[] for _ in self._inputs]
-        for place, table in map(Table.from_piece, pieces):
-            tables[place].append(table)
-        return tables
-
-    @staticmethod
-    def _whole(its_input: Input, tables: list[Table]) -> Table:
-        if not tables:
-            raise JobFailed(
-                f"the input {its_input.name!r} has given no table, so its columns are unknown: "
-                "have one of its tasks return an empty one"
-            )
-        return Table.joined(tables)
-
     def _items(self, number: int) -> Iterable[Any]:
         place, own_number = self._locate(number)
         return self._inputs[place].tasks.items(own_number)
@@ -213,8 +252,8 @@ class TableStep(Step):
 
     def _tables_of(
         self, number: int, trail: Trail, as_task: int | None = None
-    ) -> Iterator[tuple[Any, Table]]:
-        """Those of a task, each with its item."""
+    ) -> Iterator[tuple[_Source, Any, Table]]:
+        """Those of a task, each with its item. One without columns says nothing."""
         its_input = self._inputs[self._locate(number)[0]]
         for index, item in enumerate(self._items(number)):
             trail.at_item(number if as_task is None else as_task, index)
@@ -224,7 +263,8 @@ class TableStep(Step):
                     given = its_input.map(item, *self._shared)
                 else:
                     given = item[1] if isinstance(its_input.tasks.source, Result) else item
-                yield from ((item, table) for table in _each_table(given))
+                source = _Source(self, number, index)
+                yield from ((source, item, it) for it in _each_table(given) if it.names())
             except GeneratorExit:
                 raise
             except BaseException as error:
@@ -235,7 +275,7 @@ class _Sampling(Step):
     """Takes keys from some tasks of a `TableStep`, and makes its `Buckets` of those."""
 
     def __init__(self, step: TableStep) -> None:
-        self._step, self.packages = step, step.packages
+        self._step = step
         self.settings = {**step.settings, "map: the sample": "of keys", "reduce: write": "None"}
         self._numbers: list[int] = []
         first = 0
@@ -254,37 +294,54 @@ class _Sampling(Step):
     def map(self, number: int, trail: Trail) -> Frames:
         step, numpy = self._step, package("numpy")
         wanted = -(-_KEYS_A_BUCKET * len(step.buckets.parts) // len(self._numbers))
-        keys = []
-        for item, table in step._tables_of(self._numbers[number], trail, as_task=number):
+        keys: list[tuple[object, Table]] = []
+        for source, item, table in step._tables_of(self._numbers[number], trail, as_task=number):
             try:
-                keys.append(table.only(step._by))
-                step.buckets.of(keys[-1].take(numpy.arange(0)), step._by)
+                keys.append((source, own := table.only(step._by)))
+                step.buckets.of(own.take(numpy.arange(0)), own.names())
             except (KeyError, TypeError) as error:
                 raise Failure("the table of", item, error) from None
         if keys:
-            whole = Table.joined(keys)
+            whole = _joined(keys)
             # A fixed stride could keep step with a pattern in the keys.
             fractions = numpy.arange(min(wanted, len(whole))) * (5**0.5 - 1) / 2 % 1
             sample = whole.take((fractions * len(whole)).astype(int))
-            place = step._locate(self._numbers[number])[0]
-            yield from ((_keys.encode(0), it) for it in sample.pieces([(0, len(sample))], place))
+            yield _keys.encode(0), dumps((source.task, source.item, sample))
 
     def reduce(self, frames: Frames, trail: Trail) -> Frames:
         step = self._step
         trail.at("the choice of buckets")
         for encoded, pieces in _by_key(frames):
-            by_input, buckets = step._by_input(pieces), step.buckets
+            by_input: list[list[tuple[object, Table]]] = [[] for _ in step._inputs]
+            for piece in pieces:
+                place, source, sample = self._read(piece)
+                by_input[place].append((source, sample))
+            buckets = step.buckets
             if step._is_ordered:
                 samples = [it for tables in by_input for it in tables]
-                buckets = Buckets.by_ranges(Table.joined(samples), len(buckets.parts))
+                buckets = Buckets.by_ranges(_joined(samples), len(buckets.parts))
             if step._spread is not None and (samples := by_input[step._spread]):
                 most = step._inputs[step._spread].tasks.count()
-                buckets = buckets.spreading(Table.joined(samples), most)
+                buckets = buckets.spreading(_joined(samples), most)
             self.pairs_made += 1
             yield encoded, dumps([(0, buckets)])
 
+    def _read(self, piece: bytes) -> tuple[int, object, Table]:
+        """The place of its input, its source, and its keys."""
+        if piece[0] == Form.EARLIER:
+            place, sample = _table_pieces.read_earlier(piece)
+            return place, "a saved task", sample
+        task, item, sample = pickle.loads(piece)
+        return self._step._locate(task)[0], _Source(self._step, task, item), sample
+
     def _items(self, number: int) -> Iterable[Any]:
         return self._step._items(self._numbers[number])
+
+
+def _joined(tables: list[tuple[object, Table]]) -> Table:
+    """Each comes with its source."""
+    schema = Schema([(source, it.layout) for source, it in tables])
+    return Table.joined(schema, [it.rows for _, it in tables])
 
 
 def _each_table(given: Any) -> Iterator[Table]:

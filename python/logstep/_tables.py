@@ -1,43 +1,23 @@
-"""The kinds of table that a step takes: how to cut, sort, send and join each.
+"""The kinds of table that a step takes: how to cut, sort and join each.
 
-A NumPy record array is handled as it is. Every other kind is handled as an Arrow table, and is
-turned back into its own kind for `reduce`.
+A NumPy record array is handled as it is. Every other kind is handled as an Arrow table of plain
+values, and its `Layout` turns that back into its own kind for `reduce`.
 """
 
 from __future__ import annotations
 
-import importlib
-import json
-import pickle
-import struct
 import sys
 from contextlib import suppress
-from enum import IntEnum
-from typing import Any, Iterator, Sequence
+from typing import Any, Sequence
 
+from . import _table_pandas
 from ._objects import is_a
+from ._storage import digest
+from ._table_schema import Column, Kind, Layout, Schema
+from ._table_types import package
 
-# Of a piece: its kind, its input, and the size of the pickled dtype that follows. The rows come
-# after that, and are aligned.
-_HEADING = struct.Struct("<xBHI8x")
-_ALIGNMENT = 16
-# The Arrow types from which pandas gets back the same objects.
-_KEPT_OBJECTS = "string", "large_", "binary", "null", "bool", "date", "time64", "decimal"
 # Arrow lacks these types of Polars. They travel as decimals of so many digits, which Polars lacks.
 _WIDE_INTEGERS = {"Int128": 39, "UInt128": 40}
-
-
-class Kind(IntEnum):
-    NUMPY, ARROW, POLARS, PANDAS = range(4)
-
-
-def package(name: str) -> Any:
-    """Only steps on tables need these, so they are imported late."""
-    try:
-        return importlib.import_module(name)
-    except ImportError as error:
-        top = name.partition(".")[0]
-        raise ImportError(f"a step on such tables needs {top}: `pip install {top}`") from error
 
 
 def load_packages() -> None:
@@ -51,53 +31,95 @@ def load_packages() -> None:
 
 
 class Table:
-    """Rows, with the kind that the user has given them in."""
+    """Rows, with the kind that the user has given them in.
 
-    def __init__(self, kind: Kind, rows: Any) -> None:
-        self.kind, self.rows = kind, rows
+    The saved sample of a step has one, which is pickled with `Kind` under this module's name.
+    """
+
+    def __init__(self, kind: Kind, rows: Any, layout: Layout) -> None:
+        self.kind, self.rows, self.layout = kind, rows, layout
 
     def __len__(self) -> int:
         return len(self.rows)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """One that 4d26361e has saved has no layout."""
+        vars(self).update(state if "layout" in state else vars(Table.plain(state["rows"])))
 
     @staticmethod
     def of(thing: Any) -> Table | None:
         """None unless it is a table."""
         if is_a(thing, "numpy.ndarray") and thing.dtype.names:
-            if thing.ndim != 1 or thing.dtype.hasobject or is_a(thing, "numpy.ma.MaskedArray"):
+            numpy = package("numpy")
+            # Another class may convert its values as they are asked for.
+            is_plain = type(thing) in (numpy.ndarray, numpy.recarray, numpy.memmap)
+            if thing.ndim != 1 or thing.dtype.hasobject or not is_plain:
                 raise TypeError(
-                    "a record array must have one dimension, no mask and no Python objects: "
-                    "use a DataFrame or an Arrow table"
+                    "a record array must be NumPy's own, with one dimension, no mask and no Python "
+                    f"objects, unlike this {type(thing).__name__}: use a DataFrame or Arrow"
                 )
-            return Table(Kind.NUMPY, package("numpy").asarray(thing))
+            return Table.plain(thing)
         if is_a(thing, "polars.DataFrame", "polars.LazyFrame"):
             package("pyarrow")
             frame = collected(thing)
-            _refuse_objects([name for name, it in frame.schema.items() if str(it) == "Object"])
-            return Table(Kind.POLARS, _without_views(_from_polars(frame)))
+            for name in (name for name, it in frame.schema.items() if str(it) == "Object"):
+                raise TypeError(
+                    f"the column {name!r} holds Python objects, which would not arrive as they "
+                    "are: give it a type of its own, or drop it"
+                )
+            return _of_arrow(Kind.POLARS, from_polars(frame))
         if is_a(thing, "pandas.DataFrame"):
-            frame = thing.reset_index() if any(thing.index.names) else thing
-            rows = package("pyarrow").Table.from_pandas(frame, preserve_index=False, nthreads=1)
-            kinds = zip(rows.schema, frame.dtypes)
-            held = (it for it, dtype in kinds if dtype.name == "object")
-            _refuse_objects([it.name for it in held if not str(it.type).startswith(_KEPT_OBJECTS)])
-            return Table(Kind.PANDAS, rows)
-        if hasattr(thing, "__arrow_c_stream__") and not is_a(thing, "pyarrow.RecordBatchReader"):
-            return Table(Kind.ARROW, _without_views(package("pyarrow").table(thing)))
+            return _of_pandas(with_index_as_columns(thing))
+        is_other = is_a(thing, "pyarrow.RecordBatchReader", "pandas.Series")
+        if hasattr(thing, "__arrow_c_stream__") and not is_other:
+            return Table.plain(package("pyarrow").table(thing))
         return None
 
-    def in_own_kind(self, by: Sequence[str] = ()) -> Any:
-        if self.kind == Kind.POLARS:
-            return _to_polars(self.rows)
-        if self.kind != Kind.PANDAS:
-            return self.rows
-        return _to_pandas(self.rows, [it for it in by if it in self.names()])
+    @staticmethod
+    def plain(rows: Any) -> Table:
+        """Of a record array, or of an Arrow table."""
+        if not is_a(rows, "numpy.ndarray"):
+            return _of_arrow(Kind.ARROW, rows)
+        columns = [Column(it, rows.dtype[it], bool(len(rows))) for it in rows.dtype.names]
+        heading = rows.dtype, is_a(rows, "numpy.recarray")
+        layout = Layout(Kind.NUMPY, columns, bool(len(rows)), heading)
+        return Table(Kind.NUMPY, package("numpy").asarray(rows), layout)
+
+    @staticmethod
+    def of_earlier_release(kind: Kind, rows: Any) -> Table:
+        """As 4d26361e has sent it, with its library's types in Arrow's notes."""
+        if kind == Kind.PANDAS:
+            return _of_pandas(rows.to_pandas())
+        return Table.plain(rows) if kind == Kind.NUMPY else _of_arrow(kind, rows)
+
+    @staticmethod
+    def joined(schema: Schema, parts: Sequence[Any]) -> Table:
+        """The rows of some of a schema's tables, end to end."""
+        layout, parts = schema.layout, list(map(schema.conformed, parts))
+        if layout.kind == Kind.NUMPY:
+            numpy, dtype = package("numpy"), layout.heading[0]
+            # NumPy would copy field by field.
+            flat = [numpy.ascontiguousarray(it).view("u1") for it in parts]
+            rows = numpy.concatenate([numpy.empty(0, "u1"), *flat]).view(dtype)
+        else:
+            arrow = package("pyarrow")
+            nothing = [arrow.nulls(0, it.type) for it in layout.columns]
+            parts = parts or [arrow.Table.from_arrays(nothing, layout.names())]
+            rows = arrow.concat_tables(parts).combine_chunks()
+        return Table(layout.kind, rows, layout)
+
+    def in_own_kind(self) -> Any:
+        if self.kind == Kind.NUMPY:
+            return (
+                self.rows.view(package("numpy").recarray) if self.layout.heading[1] else self.rows
+            )
+        if self.kind == Kind.PANDAS:
+            return _to_pandas(self.rows, self.layout)
+        rows = _to_arrow(self.rows, self.layout)
+        return to_polars(rows) if self.kind == Kind.POLARS else rows
 
     def names(self) -> Sequence[str]:
-        return list(self.rows.dtype.names if self.kind == Kind.NUMPY else self.rows.column_names)
-
-    def layout(self) -> Any:
-        """Its columns' names and types."""
-        return self.rows.dtype if self.kind == Kind.NUMPY else self.rows.schema
+        return self.layout.names()
 
     def column(self, name: str) -> Any:
         if name not in self.names():
@@ -105,87 +127,32 @@ class Table:
         return self.rows[name]
 
     def only(self, names: Sequence[str]) -> Table:
-        """With just these columns."""
-        columns = list(map(self.column, names))
+        """With just these columns, as keys. Of pandas' intervals it has the two ends."""
+        columns = dict(zip(names, map(self.column, names)))
         if self.kind == Kind.NUMPY:
-            rows = package("numpy").rec.fromarrays(columns, names=list(names))
-            return Table(self.kind, package("numpy").asarray(rows))
-        columns = list(map(decoded, columns))
-        return Table(Kind.ARROW, package("pyarrow").Table.from_arrays(columns, list(names)))
+            rows = package("numpy").rec.fromarrays(list(columns.values()), names=list(names))
+            return Table.plain(package("numpy").asarray(rows))
+        keys = {}
+        for name, column in columns.items():
+            own = self.layout.columns[self.names().index(name)].own
+            if self.kind == Kind.PANDAS and is_a(own.values, "pandas.IntervalDtype"):
+                keys[name], keys[f"{name}\0"] = column.flatten()
+            else:
+                keys[name] = decoded(column)
+        return Table.plain(package("pyarrow").table(keys))
 
     def take(self, indices: Any) -> Table:
         if self.kind != Kind.NUMPY and is_a(indices, "numpy.ndarray"):
-            # Arrow's own conversion would import pandas, which takes longer than most tasks.
-            arrow, numbers = package("pyarrow"), package("numpy").ascontiguousarray(indices, "i8")
-            buffers = [None, arrow.py_buffer(numbers)]
-            indices = arrow.Array.from_buffers(arrow.int64(), len(numbers), buffers)
-        return Table(self.kind, self.rows.take(indices))
+            indices = as_indices(indices)
+        return Table(self.kind, self.rows.take(indices), self.layout)
 
     def sorted_by(self, names: Sequence[str]) -> Table:
         """Equal keys keep their order. NaN comes after all numbers, and nulls come last."""
         if self.kind == Kind.NUMPY:
             return self.take(_order_of(list(map(self.column, names))))
-        keys, ascending = self.only(names).rows, [(it, "ascending") for it in names]
+        keys = self.only(names).rows
+        ascending = [(it, "ascending") for it in keys.column_names]
         return self.take(package("pyarrow.compute").sort_indices(keys, sort_keys=ascending))
-
-    def pieces(self, stretches: Sequence[tuple[int, int]], input_number: int) -> Iterator[bytes]:
-        """The rows from each start to each end, as they travel."""
-        if self.kind == Kind.NUMPY:
-            dtype = pickle.dumps(self.rows.dtype, 4)
-            dtype += bytes(-len(dtype) % _ALIGNMENT)
-            heading = _HEADING.pack(self.kind, input_number, len(dtype)) + dtype
-            rows = package("numpy").ascontiguousarray(self.rows)
-            yield from (b"".join([heading, rows[a:b].view("u1").data]) for a, b in stretches)
-            return
-        arrow, heading = package("pyarrow"), _HEADING.pack(self.kind, input_number, 0)
-        options = arrow.ipc.IpcWriteOptions(use_threads=False)
-        for start, end in stretches:
-            sink = arrow.BufferOutputStream()
-            with arrow.ipc.new_stream(sink, self.rows.schema, options=options) as stream:
-                stream.write_table(self.rows.slice(start, end - start))
-            yield b"".join([heading, sink.getvalue()])
-
-    @staticmethod
-    def from_piece(piece: bytes) -> tuple[int, Table]:
-        """With the number of its input. It shares the piece's memory."""
-        kind, input_number, dtype_bytes = _HEADING.unpack_from(piece)
-        start = _HEADING.size + dtype_bytes
-        if kind == Kind.NUMPY:
-            dtype = pickle.loads(piece[_HEADING.size : start])
-            rows = package("numpy").frombuffer(memoryview(piece)[start:], dtype)
-        else:
-            arrow = package("pyarrow")
-            rows = arrow.ipc.open_stream(arrow.py_buffer(piece).slice(start)).read_all()
-        return input_number, Table(Kind(kind), rows)
-
-    @staticmethod
-    def joined(tables: Sequence[Table]) -> Table:
-        """End to end. A column gets a type that holds the values of all."""
-        first = tables[0]
-        for other in tables:
-            is_alike = other.kind == first.kind and other.names() == first.names()
-            if not is_alike:
-                raise TypeError(
-                    "the tables of one input must be of one kind, with the same columns in the "
-                    f"same order. One has {list(first.names())} ({first.kind.name.lower()}), and "
-                    f"another {list(other.names())} ({other.kind.name.lower()})"
-                )
-        parts = [it.rows for it in tables]
-        if first.kind != Kind.NUMPY:
-            rows = package("pyarrow").concat_tables(parts, promote_options="permissive")
-            if rows.schema != first.rows.schema:
-                rows = without_outdated_dtypes(rows, first.rows.schema)
-            return Table(first.kind, rows.combine_chunks())
-        numpy, dtype = package("numpy"), first.rows.dtype
-        if any(it.dtype != dtype for it in parts):
-            rows = numpy.concatenate(parts)
-            for name in (it for it in first.names() if rows.dtype[it].kind == "f"):
-                whole = (it[name] for it in parts if it.dtype[name].kind in "iu" and len(it))
-                if any(max(int(it.max()), -int(it.min())) > 2**53 for it in whole):
-                    raise TypeError(f"the column {name!r} would be rounded: give it one type")
-            return Table(first.kind, rows)
-        # NumPy would copy field by field.
-        return Table(first.kind, numpy.concatenate([it.view("u1") for it in parts]).view(dtype))
 
 
 def computed(thing: Any) -> Any:
@@ -197,21 +164,97 @@ def computed(thing: Any) -> Any:
 
 def decoded(column: Any) -> Any:
     """An Arrow column, with its values in place of any codes for them."""
-    is_coded = package("pyarrow").types.is_dictionary(column.type)
-    return column.cast(column.type.value_type) if is_coded else column
+    arrow = package("pyarrow")
+    if not arrow.types.is_dictionary(column.type):
+        return column
+    chunks = [it.dictionary_decode() for it in column.chunks]
+    return arrow.chunked_array(chunks, column.type.value_type)
 
 
-def without_outdated_dtypes(rows: Any, was: Any) -> Any:
-    """Keeps pandas' notes only on the columns that still have the type that they had."""
-    notes = was.pandas_metadata
-    if notes is None:
-        return rows.replace_schema_metadata()
-    same = {old.name for old, new in zip(was, rows.schema) if old.type == new.type}
-    notes["columns"] = [it for it in notes["columns"] if it["field_name"] in same]
-    return rows.replace_schema_metadata({"pandas": json.dumps(notes)})
+def as_indices(numbers: Any) -> Any:
+    """Arrow's own conversion would import pandas, which takes longer than most tasks."""
+    arrow, numbers = package("pyarrow"), package("numpy").ascontiguousarray(numbers, "i8")
+    return arrow.Array.from_buffers(arrow.int64(), len(numbers), [None, arrow.py_buffer(numbers)])
 
 
-def _from_polars(frame: Any) -> Any:
+def with_index_as_columns(frame: Any) -> Any:
+    return frame.reset_index() if any(frame.index.names) else frame
+
+
+def digest_of_categories(categories: Any, *, in_order: bool = True) -> str:
+    """Arrow's own bytes of equal arrays may differ."""
+    texts = list(map(repr, categories.to_pylist()))
+    return digest(texts if in_order else sorted(texts))
+
+
+def _with_layout(kind: Kind, values: list[Any], columns: list[Column], heading: Any) -> Table:
+    names = [it.name for it in columns]
+    for name in (it for it in names if names.count(it) > 1) if len({*names}) < len(names) else ():
+        raise TypeError(f"the table has two columns {name!r}: give each a name of its own")
+    rows = package("pyarrow").Table.from_arrays(values, names)
+    return Table(kind, rows, Layout(kind, columns, bool(len(rows)), heading))
+
+
+def _of_pandas(frame: Any) -> Table:
+    values, columns = [], []
+    for label, series in frame.items():
+        array, dtype, categories = _table_pandas.to_arrow(label, series)
+        column = Column(str(label), array.type, array.null_count < len(array), dtype)
+        if categories is not None:
+            known = digest_of_categories(categories, in_order=bool(dtype.is_ordered))
+            column = column._replace(categories=categories, categories_digest=known)
+        values.append(array)
+        columns.append(column)
+    return _with_layout(Kind.PANDAS, values, columns, (frame.columns, dict(frame.attrs)))
+
+
+def _to_pandas(rows: Any, layout: Layout) -> Any:
+    columns = [
+        _table_pandas.from_arrow(values, it.own)
+        if it.categories is None
+        else _table_pandas.categorical(values, it.own, it.categories)
+        for it, values in zip(layout.columns, rows.columns)
+    ]
+    frame = package("pandas").DataFrame(dict(enumerate(columns)), copy=True)
+    frame.columns, frame.attrs = layout.heading[0].copy(), layout.heading[1]
+    return frame
+
+
+def _of_arrow(kind: Kind, rows: Any) -> Table:
+    rows, values, columns = _without_views(rows), [], []
+    for field, given in zip(rows.schema, rows.columns):
+        array = decoded(given)
+        column = Column(field.name, array.type, array.null_count < len(array), field)
+        # Polars goes by the values.
+        if array is not given and kind == Kind.ARROW and given.num_chunks:
+            first, *others = (it.dictionary for it in given.chunks)
+            if all(map(first.equals, others)):
+                known = digest_of_categories(first)
+                column = column._replace(categories=first, categories_digest=known)
+        values.append(array)
+        columns.append(column)
+    return _with_layout(kind, values, columns, rows.schema.metadata)
+
+
+def _to_arrow(rows: Any, layout: Layout) -> Any:
+    arrow, columns = package("pyarrow"), []
+    for it, values in zip(layout.columns, rows.columns):
+        if arrow.types.is_dictionary(kind := it.own.type):
+            values, known = values.combine_chunks(), it.categories
+            known = values.unique().drop_null() if known is None else known
+            codes = package("pyarrow.compute").index_in(values, known, skip_nulls=True)
+            if codes.null_count != values.null_count:
+                raise ValueError(
+                    f"the column {it.name!r} has a value that is none of its categories"
+                )
+            codes = codes.cast(kind.index_type)
+            values = arrow.DictionaryArray.from_arrays(codes, known, ordered=kind.ordered)
+        columns.append(values)
+    schema = arrow.schema([it.own for it in layout.columns], layout.heading)
+    return arrow.Table.from_arrays(columns, schema=schema)
+
+
+def from_polars(frame: Any) -> Any:
     wide = {name: str(it) for name, it in frame.schema.items() if "Int128" in str(it)}
     for name in (name for name, it in wide.items() if it not in _WIDE_INTEGERS):
         raise TypeError(
@@ -225,7 +268,7 @@ def _from_polars(frame: Any) -> Any:
     return rows
 
 
-def _to_polars(rows: Any) -> Any:
+def to_polars(rows: Any) -> Any:
     arrow, polars, wide = package("pyarrow"), package("polars"), {}
     for place, field in enumerate(rows.schema):
         if arrow.types.is_decimal256(field.type):
@@ -234,31 +277,6 @@ def _to_polars(rows: Any) -> Any:
             rows = rows.set_column(place, field.name, rows[place].cast(arrow.large_string()))
     frame = polars.from_arrow(rows)
     return frame.cast(wide) if wide else frame
-
-
-def _to_pandas(rows: Any, keys: Sequence[str]) -> Any:
-    """`groupby` gives a row for each category, and for each combination of several keys. So
-    that no bucket claims another's, a lone key keeps only its own categories, and others none."""
-    for name in keys if len(keys) > 1 else ():
-        rows = rows.set_column(rows.column_names.index(name), name, decoded(rows[name]))
-    frame = rows.to_pandas()
-    for name in (it for it in keys if it in frame and frame[it].dtype.name == "category"):
-        frame[name] = frame[name].cat.remove_unused_categories()
-    for name, column in zip(frame.columns, rows.columns):
-        # Integers with a null would be rounded to floats.
-        if package("pyarrow").types.is_integer(column.type) and frame[name].dtype.kind == "f":
-            nullable = str(column.type).replace("uint", "UInt").replace("int", "Int")
-            dtype = package("pandas").api.types.pandas_dtype(nullable)
-            frame[name] = column.to_pandas(types_mapper={column.type: dtype}.get)
-    return frame
-
-
-def _refuse_objects(names: list[str]) -> None:
-    if names:
-        raise TypeError(
-            f"the column {names[0]!r} holds Python objects, which would not arrive as they are: "
-            "give it a type of its own, such as Int64, or drop it"
-        )
 
 
 def collected(frame: Any) -> Any:

@@ -147,7 +147,7 @@ def _reduce(step: Step, given: Frames, trail: Trail, bell: Bell, key_bytes: int)
     step.pairs_made = 0
     for key, record in step.reduce(given, trail):
         yield key, record
-        if len(key) < key_bytes and bell.has_rung():
+        if len(key) < key_bytes and not step.key_goes_on and bell.has_rung():
             yield b"", b"\3" + key
             break
     yield b"", b"\4" + step.pairs_made.to_bytes(8, "little")

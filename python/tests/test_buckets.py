@@ -13,6 +13,7 @@ import pytest
 from logstep import _keys
 from logstep._buckets import Buckets
 from logstep._tables import Table
+from test_table_schemas import buckets_of
 
 DAY = datetime.date(2020, 2, 29)
 MIDNIGHT = datetime.datetime(2020, 2, 29)
@@ -143,17 +144,16 @@ def varied_frame(package, first):
 @pytest.mark.parametrize("package", ["polars", "pandas"])
 def test_a_frames_columns_come_back_as_they_were(package):
     frames = [varied_frame(package, it) for it in "ab"]
-    tables = list(map(Table.of, frames))
-    pieces = [piece for it in tables for piece in it.pieces([(0, 0), (0, 1), (1, 3)], 0)]
-    whole = Table.joined([Table.from_piece(it)[1] for it in pieces])
+    [found] = buckets_of(frames, by="text", buckets=1)
+    whole = Table.of(found)
     keys = [it for it in whole.names() if it != "list"]
     assert len(set(Buckets([1] * 10_000).of(whole, keys))) == 4
     assert len(set(Buckets.by_ranges(whole.only(keys), 6).of(whole, keys))) >= 3
-    found = whole.in_own_kind()
     if package == "polars":
         assert found.schema == frames[0].schema and found.rows() == pl.concat(frames).rows()
     else:
-        assert list(map(str, found.dtypes)) == list(map(str, frames[0].dtypes))
+        assert list(map(str, found.dtypes)) == list(map(str, pd.concat(frames).dtypes))
+        assert list(found.kind.cat.categories) == list(frames[0].kind.cat.categories)
         assert found.astype(str).values.tolist() == pd.concat(frames).astype(str).values.tolist()
 
 
@@ -161,8 +161,8 @@ def test_what_would_arrive_changed_is_refused():
     for objects in [2**60, None], [{"a": 1}], [(1, 2)]:
         pytest.raises(TypeError, Table.of, pd.DataFrame({"a": pd.Series(objects, dtype=object)}))
     pytest.raises(TypeError, Table.of, pl.DataFrame({"a": pl.Series([{1}], dtype=pl.Object)}))
-    large = [table_of(np.array([2**60 + 1], it)) for it in ("i8", "u8")]
-    pytest.raises(TypeError, Table.joined, large)
+    large = [np.rec.fromarrays([np.array([2**60 + 1], it)], names="k") for it in ("i8", "u8")]
+    pytest.raises(TypeError, buckets_of, large).match("would be rounded")
 
 
 def test_large_integers_of_two_types_are_compared_exactly():
@@ -173,13 +173,17 @@ def test_large_integers_of_two_types_are_compared_exactly():
 
 def test_a_pandas_bucket_has_only_its_own_categories_and_a_type_for_all_its_tables():
     frame = pd.DataFrame({"k": pd.Categorical(["a", "b"]), "x": pd.array([1, 2], "Int64")})
-    whole = Table.joined([Table.of(frame[:1]), Table.of(frame[:1].assign(x=0.5))])
-    assert whole.in_own_kind(["k"]).groupby("k", observed=False).x.sum().to_dict() == {"a": 1.5}
+    frames = [frame[:1], frame[:1].assign(x=0.5)]
+    sums = buckets_of(frames, lambda it: it.groupby("k", observed=False).x.sum().to_dict())
+    assert sums == [{"a": 1.5}]
 
 
 def test_a_pandas_bucket_claims_no_combination_of_categories_that_it_lacks():
     frame = pd.DataFrame({"a": pd.Categorical(["x", "y"]), "b": pd.Categorical([1, 2]), "n": 1})
-    sums = Table.of(frame).in_own_kind(["a", "b"]).groupby(["a", "b"], observed=False).n.sum()
+    options = {"by": ["a", "b"], "buckets": 1}
+    [sums] = buckets_of(
+        [frame], lambda it: it.groupby(["a", "b"], observed=False).n.sum(), **options
+    )
     assert sums.to_dict() == {("x", 1): 1, ("y", 2): 1}
 
 
@@ -190,7 +194,7 @@ def test_pandas_integers_with_a_null_are_not_rounded_where_the_tasks_types_diffe
         pd.DataFrame({"id": pd.array([1], "Int64"), "note": [None]}),
         pd.DataFrame({"id": [1], "note": ["b"]}),
     ):
-        ids = Table.joined([Table.of(first), Table.of(second)]).in_own_kind().id
+        ids = buckets_of([first, second], by="note", buckets=1)[0].id
         assert str(ids.dtype) == "Int64" and ids.dropna().tolist() == [1, large]
 
 

@@ -171,6 +171,91 @@ def test_files_that_cannot_be_one_table_are_refused(run, library, columns):
     assert not os.path.exists("out")
 
 
+def test_the_functions_own_files_are_kept_when_the_tables_are_written_again(run):
+    script = """
+        import pandas as pd
+        def read(n):
+            (logstep.out() / "read").mkdir()
+            (logstep.out() / "read" / "note").write_text("by map")
+            return pd.DataFrame(dict(key=range(4)))
+        def rows(it):
+            (logstep.out() / f"{it.key[0]}.txt").write_text("by reduce")
+            return it.merge(pd.DataFrame(dict(key=[1, 2], known=[5, 6])), how="left")
+        with logstep.Job("out", threads=1) as job:
+            job.run([0], map=read, by="key", write="parquet", reduce=rows)
+    """
+    run(script)
+    tables = [name for _, name in logstep.read("out")]
+    others = {name: it for name, it in files_in("out/files").items() if name not in tables}
+    reports = {f"{it}.txt": b"by reduce" for it in range(4)}
+    assert len(tables) == 4 and others == {"read": True, "read/note": b"by map", **reports}
+    assert run(script).count("is reused") == 2
+
+
+def test_refused_files_are_not_published_by_a_script_that_goes_on(run):
+    run("""
+        import contextlib, pyarrow as pa
+        with logstep.Job("out", threads=1) as job, contextlib.suppress(TypeError):
+            job.run([pa.table(dict(key=range(4)))], by="key", write="parquet",
+                    reduce=lambda it: it.rename_columns([str(it["key"][0])]))
+    """)
+    assert not os.path.exists("out")
+
+
+@pytest.mark.parametrize(
+    "step", ["by='x', reduce=len, map=lambda it: it[1].sort('x')", "reduce=min"]
+)
+def test_a_step_that_only_meets_polars_tables_fails_once_the_script_has_used_polars(run, step):
+    script = f"""
+        import polars as pl
+        with logstep.Job("out", threads=1) as job:
+            first = job.run([0], map=lambda n: [(n, pl.DataFrame(dict(x=range(1000))))])
+            first[0].group_by("x").len()
+            job.run(first, {step})
+    """
+    assert "has computed with `polars`" in run(script, status=1)
+
+
+def test_many_small_values_are_never_too_large_together(run):
+    said = run("""
+        def values(task):
+            yield from ((key, bytes([task]) * size) for key, size in [(0, 1), (1, 10**6), (2, 1)])
+            yield from ((1, it.to_bytes(2, "big") * 5000) for it in range(3500 * (task == 1)))
+        with logstep.Job("out", threads=1, memory="128MiB") as job:
+            result = job.run(range(40), map=values)
+        expected = [pair for task in range(40) for pair in values(task)]
+        assert list(result) == sorted(expected, key=lambda it: it[0])
+        for wanted in range(4):
+            assert result.values_of(wanted) == [it for key, it in expected if key == wanted]
+        print(len(result))
+    """)
+    assert said.startswith("3620\n")
+
+
+def test_the_hour_that_the_clocks_repeat_is_one_key_as_in_python(run):
+    said = run("""
+        import collections, datetime, zoneinfo
+        def hours(fold):
+            zone = zoneinfo.ZoneInfo("Europe/Berlin")
+            hour = datetime.datetime(2024, 10, 27, 2, tzinfo=zone, fold=fold)
+            return [(hour, 1), (hour.astimezone(datetime.timezone.utc), 1)]
+        with logstep.Job("out", threads=1) as job:
+            found = list(job.run([0, 1], map=hours, reduce=lambda _, it: sum(it)))
+        print(len(found), dict(found) == collections.Counter(key for key, _ in hours(0) + hours(1)))
+    """)
+    assert said.startswith("3 True")
+
+
+def test_a_masked_array_keeps_its_fill_value_and_its_order_of_bytes(run):
+    run("""
+        import numpy as np
+        with logstep.Job("out", threads=1) as job:
+            job.run([0], map=lambda n: [(n, np.ma.masked_equal(np.array([1, -9], ">f8"), -9))])
+    """)
+    found = logstep.read("out")[0]
+    assert (found.tolist(), found.filled().tolist(), found.dtype) == ([1, None], [1, -9], ">f8")
+
+
 def test_integers_of_128_bits_are_keys_and_values(run):
     said = run("""
         import polars as pl

@@ -24,14 +24,14 @@ const RENUMBERED: &str = "the input is cut into other tasks or groups than it wa
 /// Returns the saved work that a new plan can go on from, or refuses the plan if any of that work
 /// would have come out differently under it.
 pub fn check(state: &Path, mut ledger: Ledger, new: &Dependencies) -> Result<Ledger> {
+    new.deliveries.iter().for_each(|it| ledger.keep_deliveries(&it.standing));
     if !ledger.has_work() {
         return Ok(ledger);
     }
     let old = relocation::dependencies_of(ledger.launch(), state, new)?;
     ledger.redo(&new.repaired);
-    new.deliveries.iter().for_each(|it| ledger.keep_deliveries(&it.standing));
     if let Some(watched) = &new.watched_tasks {
-        ledger.overwrite(&RangeSet::from(0..u64::MAX).minus(watched));
+        ledger.keep_only(watched);
     }
     if new.outdates_later_stages {
         ledger.restart_from_kept_pairs();

@@ -64,3 +64,5 @@
 - [`pin` took the old batch beside a correction under another name](pin-passes-over-a-correction.md)
 - [A delivered gVCF stayed without a word, though the output's differed](delivered-gvcf-of-another-version.md)
 - [A failed read could switch off two guards of a sample](failed-read-skips-a-guard.md)
+- [`--reuse` trusted a damaged manifest](damaged-manifest-is-trusted.md)
+- [`--mix-callers` kept 4d26361e's reading of gVCFs](mix-callers-keeps-an-old-reading.md)

@@ -105,3 +105,4 @@
 - [A later build stored other things under 4d26361e's numbers](upgrade-numbers-of-4d26361e.md)
 - [Status 0 left a last copy in the state folder](last-copy-left-in-the-state-folder.md)
 - [One failed call delivered a folder twice](failed-sync-delivers-a-folder-twice.md)
+- [Folders that had been taken away were delivered again after a repair](taken-folder-returns-after-a-repair.md)

@@ -327,7 +327,7 @@ fn a_delivered_file_that_has_rotted_is_not_taken_for_a_sound_one() {
 fn dropping_mix_callers_has_overwrite_align_the_older_samples() {
     let job = project().args(["--overwrite"]);
     call(&job, "--output batch");
-    job.sh(r#"sed -i 's/"made_by": "/&x/' batch/evidence/manifest.json"#);
+    job.sh(r#"sed -i 's/"made_by": "/&x/' batch/evidence/manifest.json && rm batch/checksums.tsv"#);
     job.run("--reuse batch --mix-callers").assert_success();
     job.sh("! cmp batch/cohort.vcf.gz out/cohort.vcf.gz");
     job.run("").assert_success();

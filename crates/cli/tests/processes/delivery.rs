@@ -126,6 +126,24 @@ fn nor_does_it_come_again_after_the_loss_of_all_hosts_unless_it_is_asked_for() {
 }
 
 #[test]
+fn nor_does_it_if_its_work_is_lost_and_the_launch_that_finds_that_is_killed() {
+    for options in ["", "--each x=true"] {
+        let job = campaign().args(options.split_whitespace());
+        let kill_at = |name, path| {
+            let exit = job.start_faulty(Calls::all(name, path), Fault::Kill, "--threads 1").wait();
+            assert_eq!(exit.status.code(), None, "{}", exit.stderr);
+        };
+        kill_at("*", "*.staging/cohort*");
+        job.sh(
+            "mkdir taken; mv dir/P* taken; test -d taken/P0003; rm -r out.state/runs out.state/out",
+        );
+        kill_at("pread64", "*.fq.gz");
+        job.run("").assert_success();
+        assert_eq!(job.sh("ls -A dir"), "", "{options}");
+    }
+}
+
+#[test]
 fn nor_does_it_if_a_call_fails_by_which_the_resume_finds_that_it_has_left() {
     for (name, path) in [("fsync", "*/dir"), ("fsync", "*.closed"), ("*", "*.closed/*.stub")] {
         let job = campaign();

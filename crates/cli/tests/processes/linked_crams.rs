@@ -77,8 +77,11 @@ fn a_damaged_cram_is_not_linked() {
 #[test]
 fn a_cram_is_not_taken_unchecked_if_the_list_is_gone_or_is_of_another_manifest() {
     let job = reusing();
-    for change in ["echo >>old/evidence/manifest.json", "rm old/checksums.tsv"] {
+    for (change, refusal) in [
+        ("echo >>old/evidence/manifest.json", "manifest.json is damaged"),
+        ("rm old/checksums.tsv", "has lost its checksums.tsv"),
+    ] {
         job.sh(change);
-        job.run("--serial").assert_refused(&["has lost its checksums.tsv"]);
+        job.run("--serial").assert_refused(&[refusal]);
     }
 }

@@ -284,3 +284,12 @@ fn a_plain_gvcf_that_stops_before_y_is_refused_everywhere_once_it_is_a_mans() {
         exit.assert_refused(if entrance.is_empty() { &["sexes"] } else { &["may be truncated"] });
     }
 }
+
+#[test]
+fn a_manifest_that_is_damaged_into_another_key_is_refused() {
+    let bench = Bench::new(FASTQ);
+    bench.restore();
+    bench.job.run("--keep-duplicates").assert_success();
+    bench.job.sh("mv out old; rm -r out.state; sed -i '/keep-duplicates/s/true/false/' old/evidence/manifest.json");
+    bench.job.run("--reuse old").assert_refused(&["manifest.json is damaged"]);
+}

@@ -173,7 +173,7 @@ fn evidence_that_does_not_fit_or_is_damaged_is_refused_by_name() {
         "cp -rp old sound && printf x | dd of=$(echo old/evidence/*/*) bs=1 seek=3000 conv=notrunc",
     );
     job.run("--nodes 1").assert_refused(&["old/evidence/", ".evidence is damaged", "checksum"]);
-    job.sh(r#"cp -r sound/evidence/* old/evidence && sed -i 's/"made_by": "/&x/' old/evidence/manifest.json"#);
+    job.sh(r#"cp -r sound/evidence/* old/evidence && sed -i 's/"made_by": "/&x/' old/evidence/manifest.json && rm old/checksums.tsv"#);
     job.run("--nodes 1").assert_refused(&["in old", "caller version unlisted-x"]);
     job.sh("cp -r sound/evidence/* old/evidence && sed -i '9y/AC/CA/' sim/ref.fa && logstep index sim/ref.fa");
     job.run("--nodes 1").assert_refused(&["--reuse old", "the reference was"]);
@@ -195,7 +195,7 @@ fn evidence_that_reaches_past_the_genome_is_refused() {
     let [mut forged, short] = manifests;
     forged["made_with"] = short["made_with"].clone();
     job.write("long/evidence/manifest.json", forged.to_string());
-    job.sh("rm -r sim/reads; cp long/samples.csv sim");
+    job.sh("rm -r sim/reads long/checksums.tsv; cp long/samples.csv sim");
     let exit = job.run("--reuse long --serial");
     assert!(!exit.stderr.contains("panicked"), "{}", exit.stderr);
     exit.assert_refused(&["P0001", "past the genome's end"]);

@@ -144,7 +144,7 @@ fn a_sample_that_was_called_again_beats_its_evidence_of_an_older_caller() {
     let job = project();
     call(&job, "--output old");
     call(&job, "--output again");
-    job.sh(r#"sed -i 's/"made_by": "/&x/' old/evidence/manifest.json"#);
+    job.sh(r#"sed -i 's/"made_by": "/&x/' old/evidence/manifest.json && rm old/checksums.tsv"#);
     for chore in ["true", "rm -r reads; cp again/samples.csv sheet.csv"] {
         job.sh(chore);
         job.reset();

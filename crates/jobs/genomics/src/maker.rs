@@ -49,6 +49,13 @@ pub fn other_version(maker: &Maker) -> Option<CallerVersion> {
     Some(CallerVersion::of_digest(maker.digest())).filter(|it| *it != CallerVersion::this())
 }
 
+/// Why the gVCF that a `sample`'s row names is to be read again, if another version has made its evidence. That is cheap,
+/// and `--mix-callers` is no leave to do without, since any cohort that has reads too needs it.
+pub fn reason_to_read_again(maker: &Maker, sample: &Sample) -> Option<String> {
+    let version = other_version(maker).filter(|_| maker.source().is_some() && sample.pin.is_none());
+    version.map(|it| format!("caller version {it} has read the gVCF of sample {}", sample.name))
+}
+
 /// Fails unless `what` a `maker` has made is as this build would make it, or the user accepts that it is not.
 pub fn check(maker: &Maker, what: &str, options: &Options) -> Result<()> {
     if options.mix_callers {

@@ -86,8 +86,10 @@ impl Inventory {
             anyhow::Ok((occupant, is_as_delivered))
         };
         for (&(slot, name), occupant) in present.iter().zip(parallel::map(&present, occupant)) {
-            let (occupant, is_from_saved_work) = occupant?;
-            let folder = Delivered { name, is_from_saved_work, is_saved: reduced.contains(slot) };
+            let ((occupant, is_as_delivered), is_saved) = (occupant?, reduced.contains(slot));
+            // Once its work is lost, nothing holds a group to the inputs that its folder was made from.
+            let folder =
+                Delivered { name, is_from_saved_work: is_as_delivered && is_saved, is_saved };
             match occupant {
                 Occupant::None => {
                     if !delivered.contains(slot) {
@@ -95,18 +97,20 @@ impl Inventory {
                     }
                     found.vacant.add(&slot.into());
                 }
-                Occupant::Whole => listed.push(((slot, None), folder)),
+                Occupant::Whole => listed.push(((slot, None, is_as_delivered), folder)),
                 _ if *is_as_before && delivered.contains(slot) && !spec.options.overwrite => {
                     found.vacant.add(&slot.into())
                 }
-                Occupant::Damaged(flaw) => listed.push(((slot, Some(flaw)), folder)),
+                Occupant::Damaged(flaw) => listed.push(((slot, Some(flaw), false), folder)),
                 Occupant::Foreign(refusal) => bail!(refusal),
             }
         }
         let (slots, listed): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
         let differences = panics::catch("check", || delivery.check(&listed))?;
         let (mut problems, mut in_the_way) = (Vec::new(), Vec::new());
-        for (((slot, flaw), it), difference) in slots.into_iter().zip(listed).zip(differences) {
+        for (((slot, flaw, is_as_delivered), it), difference) in
+            slots.into_iter().zip(listed).zip(differences)
+        {
             let place = destination.join(it.name);
             match flaw.or(difference.map(|it| describe_misfit(&place, &it))) {
                 Some(problem) if is_there(&place)? => {
@@ -115,7 +119,7 @@ impl Inventory {
                 }
                 // The user has taken it away just now.
                 Some(_) => found.vacant.add(&slot.into()),
-                None if it.is_from_saved_work => {}
+                None if is_as_delivered => {}
                 None => found.unfamiliar.add(&slot.into()),
             }
         }

@@ -94,7 +94,8 @@ impl Ledger {
         match self.has_work() {
             true => Self { launch, shape, last_waves: BTreeMap::new(), ..self },
             false => {
-                Self { phases: self.phases, listings: self.listings, ..Self::new(launch, shape) }
+                let Self { phases, listings, delivered, .. } = self;
+                Self { phases, listings, delivered, ..Self::new(launch, shape) }
             }
         }
     }
@@ -390,6 +391,15 @@ impl Ledger {
             self.listings.retain(|&source, _| !tasks.covers(&reserved_for(source).into()));
             self.restart_last_stage();
         }
+    }
+
+    /// [Overwrites](Self::overwrite) all tasks but these. A group that thereby loses nothing stays delivered, as one
+    /// does whose work has been found damaged.
+    pub fn keep_only(&mut self, tasks: &RangeSet) {
+        let dropped = self.saved_tasks().minus(tasks).within(&self.shape.tasks());
+        let delivered = self.delivered.minus(&self.shape.groups_fed_by(Stage::FIRST, &dropped));
+        self.overwrite(&RangeSet::from(0..u64::MAX).minus(tasks));
+        self.delivered = delivered;
     }
 
     fn advance(&mut self, wave: SavedWave) -> Vec<Manifest> {

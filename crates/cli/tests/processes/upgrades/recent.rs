@@ -148,6 +148,16 @@ fn gvcfs_that_4d26361e_has_read_are_of_its_caller_version() {
 }
 
 #[test]
+fn mix_callers_is_no_leave_to_keep_its_reading_of_gvcfs_that_the_sheet_names() {
+    let Some(project) = Project::unpack_with_todays_build("4d26361e", "call") else { return };
+    let call = format!("{} --pgen --mix-callers", CALL.replace("samples.csv", "gvcfs.csv"));
+    project.sh(&format!(
+        "set -e; {call} --output fresh; {call} --reuse joined --output again; {call} --output joined --overwrite
+         for it in again joined; do cmp $it/cohort.vcf.gz fresh/cohort.vcf.gz; done"
+    ));
+}
+
+#[test]
 fn overwrite_says_why_it_leaves_a_campaign_of_another_caller_version() {
     let Some(project) = Project::unpack_with_todays_build("4d26361e", "call") else { return };
     let call = format!("{CALL} --cram --gvcf --output done --overwrite");

@@ -33,7 +33,7 @@ fn its_evidence_is_reused_beside_an_empty_list_of_alt_contigs() {
             logstep index ref.fa && touch ref.fa.alt");
     call(&job, "--output old");
     job.sh(
-        "sed -i 's/the set of ALT contigs known by name/--task-size/' old/evidence/manifest.json",
+        "sed -i 's/the set of ALT contigs known by name/--task-size/' old/evidence/manifest.json; rm old/checksums.tsv",
     );
     job.run("").assert_refused(&["known by name was unknown"]);
     // d638dbd3 did record an empty list.
@@ -49,7 +49,7 @@ const D638DBD3: &str = "c19e54e1ede573b7";
 
 fn pass_off_as(job: &Job, digest: &str) {
     job.sh(&format!(
-        r#"sed -i '/evidence.*": "/s/": "[^"]*/": "{digest}/' old/evidence/manifest.json"#
+        r#"sed -i '/evidence.*": "/s/": "[^"]*/": "{digest}/' old/evidence/manifest.json; rm -f old/checksums.tsv"#
     ));
 }
 

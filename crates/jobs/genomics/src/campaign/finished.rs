@@ -39,10 +39,12 @@ pub fn check_samples(
         if let Some(misfit) = keys.misfit(sample, &held, &catalogue)? {
             return Ok(Some(misfit.into_difference().to_string()));
         }
-        let may_read_again =
-            options.replaces.is_some() && sample.pin.is_none() && held.maker.source().is_some();
+        let to_read = maker::reason_to_read_again(&held.maker, sample);
+        if to_read.is_some() && options.replaces.is_some() {
+            return Ok(to_read);
+        }
         match maker::check(&held.maker, &format!("sample {}", sample.name), options) {
-            Err(why) if may_unmix || may_read_again => Ok(Some(why.to_string())),
+            Err(why) if may_unmix => Ok(Some(why.to_string())),
             _ => difference(&held, sample, sets, project),
         }
     };

@@ -94,6 +94,9 @@ impl<'a> Outputs<'a> {
                 }
             }
             found.extend(named);
+            for candidate in found.iter_mut().filter(|it| it.unfit.is_none()) {
+                candidate.unfit = maker::reason_to_read_again(&candidate.maker, sample);
+            }
             if found.iter().all(|it| it.unfit.is_some()) {
                 let namesakes =
                     self.judge_named(sample, self.named.find_by_name(sample, cram), &keys)?;

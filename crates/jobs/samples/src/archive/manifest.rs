@@ -188,27 +188,21 @@ impl Manifest {
             format_1::upgrade(&mut old).with_context(damaged)?;
             serde_json::from_value(old).with_context(damaged)?
         };
-        if manifest.samples.iter().any(|it| it.cram.is_some()) {
-            manifest.look_up_crams(&output.join(LIST), Sum::of(&text))?;
-        }
-        Ok(manifest)
-    }
-
-    /// Takes the checksums of its CRAM files from the list at `path`, if that has its `own` too. Any other
-    /// list is of another output.
-    fn look_up_crams(&mut self, path: &Path, own: Sum) -> Result<()> {
-        let list = match fs::read(path) {
-            Err(error) if is_absence(&error) => None,
-            read => List::decode(&read.with_context(|| format!("cannot read {}", path.display()))?),
-        };
-        let is_its_own = |list: &List| list.0.get(EVIDENCE_MANIFEST) == Some(&own);
-        let list = list.filter(is_its_own).unwrap_or_default();
-        for Entry { sample, cram, .. } in &mut self.samples {
-            if let Some(cram) = cram {
-                cram.checksums = cram_files::checksums_in(&list, sample);
+        // Without its list an output is still evidence, but none of its CRAM files can be checked.
+        let list = read_list(&output.join(LIST))?;
+        if let Some(listed) = list.0.get(EVIDENCE_MANIFEST) {
+            ensure!(
+                *listed == Sum::of(&text),
+                "{}: it does not have the checksum in {LIST}",
+                damaged()
+            );
+            for Entry { sample, cram, .. } in &mut manifest.samples {
+                if let Some(cram) = cram {
+                    cram.checksums = cram_files::checksums_in(&list, sample);
+                }
             }
         }
-        Ok(())
+        Ok(manifest)
     }
 
     /// Whether its evidence has every window that the `other`'s has.
@@ -249,4 +243,14 @@ impl Manifest {
             (entry, Maker { evidence, cram, has_format_1, premises })
         })
     }
+}
+
+/// It is empty if it is gone or damaged.
+fn read_list(path: &Path) -> Result<List> {
+    logstep_io::fs::revalidate(path);
+    let text = match fs::read(path) {
+        Err(error) if is_absence(&error) => return Ok(List::default()),
+        read => read.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    Ok(List::decode(&text).unwrap_or_default())
 }

@@ -39,6 +39,7 @@
 - [The guide's plink2 loop lost a shard](guide-plink-loop-drops-a-shard.md)
 - [The advice for a damaged index discarded a campaign](index-changes-its-kind.md)
 - [A masked reference that kept its date was called against the old index](index-misses-an-edited-reference.md)
+- [`--keep-alignments` lost the pseudo-autosomal variants if Y was not masked](kept-alignments-lose-the-par.md)
 - [From 150x, false heterozygotes of a missing paralogue passed](large-inputs-01-no-mask-in-deep-samples.md)
 - [From 250x, homozygous long duplications were called heterozygous](large-inputs-03-deep-duplications-heterozygous.md)
 - [One failed look at the list of ALT contigs lost their calls](large-inputs-04-alt-list-missed.md)

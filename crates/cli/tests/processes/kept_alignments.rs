@@ -242,6 +242,31 @@ fn another_reference_is_known_by_the_reads_bases_where_the_header_has_no_md5() {
 }
 
 #[test]
+fn alignments_to_both_copies_of_a_par_are_refused_where_that_is_called() {
+    let job = campaign();
+    // X is chr2, and Y starts with a copy of its first 20 kb.
+    job.sh(r#"set -e
+        part() { samtools faidx sim/ref.fa $1 | tail -n +2 | tr -d '\n'; }
+        with_y() { printf '>chr1\n%s\n>chrX\n%s\n>chrY\n%s\n' $(part chr1) $(part chr2) $1$(part chr3); }
+        rm ref.fa* && with_y $(part chr2:1-20000) >ref.fa
+        with_y $(part chr2:1-20000 | tr ACGT NNNN) >masked.fa
+        for name in ref masked; do
+            bwa index $name.fa && bwa mem $name.fa 1.fq 2.fq | samtools sort -o $name.bam
+        done
+        printf 'chr1\t0\t20000\nchrX\t25000\t30000\n' >elsewhere.bed && cp ref.bam in"#);
+    job.run("--serial").assert_refused(&["in", "pseudo-autosomal", "chrY:", "--keep-alignments"]);
+    job.assert_no_output();
+    let passing = |output: &str, options: &str, part: &str| {
+        let count = format!("bcftools view -H -f PASS -t {part} {output}/cohort.vcf.gz | wc -l");
+        let count = job.sh(&format!("{CALL} {options} --serial --output {output} && {count}"));
+        count.trim().parse::<u32>().unwrap()
+    };
+    assert!(passing("elsewhere", "--targets elsewhere.bed", "chr1") > 5);
+    job.sh("cp masked.bam in");
+    assert!(passing("masked", "", "chrX:1-20000") > 5);
+}
+
+#[test]
 fn evidence_says_how_it_was_made() {
     let job = campaign();
     job.sh("grep -q 'on kept alignments' first/evidence/provenance.json");

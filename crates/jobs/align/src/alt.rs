@@ -63,6 +63,11 @@ impl AltContigs {
         self.masked.extend(spans);
     }
 
+    /// The stretches that are read as `N`.
+    pub fn masked(&self) -> &[Range<u64>] {
+        &self.masked
+    }
+
     /// Whether `position` is read as `N`, whatever the reference has.
     pub fn is_masked(&self, position: u64) -> bool {
         self.masked.iter().any(|span| span.contains(&position))

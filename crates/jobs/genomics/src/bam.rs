@@ -17,7 +17,7 @@ mod sorter;
 mod strays;
 mod templates;
 
-use std::path::Path;
+use std::{ops::Range, path::Path};
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, Cursor, Emit, Handover, InputFile, Receipt, SequenceId};
@@ -68,6 +68,8 @@ pub struct Task<'a> {
     pub keeps_duplicates: bool,
     /// Whether the reads come with the file's alignments.
     pub keeps_alignments: bool,
+    /// The stretches on which none of those may lie.
+    pub forbidden: &'a [Range<u64>],
     /// There is one under `--cram`.
     pub emitter: Option<cram::Emitter<'a>>,
     pub cx: &'a Context,
@@ -206,7 +208,8 @@ impl Task<'_> {
             1 => file.expect(bytes.clone()),
             _ => file.read_part_keeping(source::room_for(slice.bytes, self.cx)),
         }
-        let mut contigs = self.keeps_alignments.then(|| Contigs::new(self.reference.own()));
+        let mut contigs =
+            self.keeps_alignments.then(|| Contigs::new(self.reference.own(), self.forbidden));
         let mut list = contigs.as_mut().map(|all| |contig: &StoredContig| all.add(contig));
         let list = list.as_mut().map(|it| it as _);
         let mut reader =

@@ -283,6 +283,7 @@ impl Campaign {
                     reference,
                     keeps_duplicates,
                     keeps_alignments,
+                    forbidden: self.study(cx)?.forbidden_to_kept_reads(),
                     emitter: emitter().transpose()?,
                     cx,
                 };

@@ -155,6 +155,13 @@ impl Study {
         Ok((!par::is_empty(&copies)).then_some(input))
     }
 
+    /// Y's copies of the pseudo-autosomal regions, unless the reference masks them or no part of those regions is called.
+    pub fn forbidden_to_kept_reads(&self) -> &[Range<u64>] {
+        let on_y = self.alt_contigs.masked();
+        let mut both = self.karyotype.par.iter().chain(on_y.iter().cloned());
+        if both.any(|span| self.targeted(span) > 0) { on_y } else { &[] }
+    }
+
     /// Whether the last stage looks at nothing but one sample's own sites.
     pub fn is_of_one_sample(&self) -> bool {
         self.samples.len() == 1 && self.given_sites.is_none()

@@ -18,6 +18,8 @@ pub struct Contigs<'a> {
     genome: &'a Genome,
     dictionary: &'a Dictionary,
     numbers: HashMap<&'a [u8], usize>,
+    /// See [`Study::forbidden_to_kept_reads`](crate::study::Study::forbidden_to_kept_reads).
+    forbidden: &'a [Range<u64>],
     /// The number of each in the reference, or else its name.
     listed: Vec<Result<usize, Box<str>>>,
 }
@@ -76,9 +78,12 @@ const READS_PER_MISFIT: u64 = 1000;
 const REMEDY: &str = "Give the reference that it was aligned to, or leave out --keep-alignments";
 
 impl<'a> Contigs<'a> {
-    pub fn new((genome, dictionary): (&'a Genome, &'a Dictionary)) -> Self {
+    pub fn new(
+        (genome, dictionary): (&'a Genome, &'a Dictionary),
+        forbidden: &'a [Range<u64>],
+    ) -> Self {
         let numbers = genome.contigs().map(|it| it.name).zip(0..).collect();
-        Self { genome, dictionary, numbers, listed: Vec::new() }
+        Self { genome, dictionary, numbers, forbidden, listed: Vec::new() }
     }
 
     /// Takes the header's next. One that the reference lacks does no harm until a read lies on it.
@@ -178,7 +183,25 @@ impl<'a> Contigs<'a> {
         let primary = self.place((number, start), is_reverse, at.mapping_quality, &operations);
         verdict.primary = primary.and_then(|it| it.without_clipped(trimmed));
         verdict.primary.take_if(|it| misfits.takes(read, it, self.genome));
+        verdict.primary.iter().try_for_each(|it| self.check_is_off_second_copy(it))?;
         Ok(verdict)
+    }
+
+    /// An aligner that had both copies of the pseudo-autosomal regions has dealt the reads out between them, with a
+    /// mapping quality of 0. Nothing tells those from the reads of repeats any more.
+    fn check_is_off_second_copy(&self, placed: &Placed) -> Result<()> {
+        let holds =
+            |copy: &Range<u64>| copy.start <= placed.start && placed.outline().end <= copy.end;
+        if !self.forbidden.iter().any(holds) {
+            return Ok(());
+        }
+        let contig = self.genome.contig_at(placed.start);
+        let (name, offset) = (contig.name.escape_ascii(), placed.start - contig.span.start + 1);
+        bail!(
+            "it has reads on Y's copy of the pseudo-autosomal regions, as at {name}:{offset}. It was aligned \
+             without masking that, so no variant there can be called from its alignments. Leave out \
+             --keep-alignments, or give --targets that leave out those regions on both X and Y"
+        )
     }
 
     /// Nothing if no base is aligned within the contig, or the alignment is too long. Gaps at its ends become clips.

@@ -36,6 +36,7 @@
 - [A BAM with two primary records for a mate is not always refused](calls-11-bam-mate-twice.md)
 - [An indel beside another gap was not left-aligned](calls-12-indel-not-left-aligned.md)
 - [A CRAM without M5 was decoded with the wrong reference](cram-without-m5-gets-other-reference.md)
+- [Rows of genes, and unique sequence between arrays, were given up as satellite](genes-taken-for-satellite.md)
 - [The guide's plink2 loop lost a shard](guide-plink-loop-drops-a-shard.md)
 - [The advice for a damaged index discarded a campaign](index-changes-its-kind.md)
 - [A masked reference that kept its date was called against the old index](index-misses-an-edited-reference.md)

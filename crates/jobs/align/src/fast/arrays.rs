@@ -15,6 +15,7 @@ use super::{
 use crate::Simd;
 
 /// Which tiles of a genome lie in arrays. That follows from the seed table, and is worked out on first use.
+/// A row of genes, whose unit is long, is no array.
 pub struct Arrays {
     bases: u64,
     /// What is known of each.
@@ -23,8 +24,9 @@ pub struct Arrays {
 
 const TILE: u64 = 1 << 13;
 
-/// So many of a tile's seeds are tried, to see if they are [crowded](Arrays::is_crowded).
+/// So many of a tile's seeds are tried, to see if they are [crowded](Arrays::is_crowded), and [periodic](is_periodic).
 const PROBES: u8 = 16;
+const BETWEEN_PROBES: usize = TILE as usize / PROBES as usize;
 
 /// With so many crowded seeds a tile is repetitive, or may at least lie between some that are.
 const MANY: u8 = PROBES / 2;
@@ -100,7 +102,8 @@ impl Arrays {
         let is_inside = nearest.iter().all(|&it| crowded(it) >= SOME)
             && repetitive(first..tile) > 0
             && repetitive(tile + 1..end) > 0
-            && repetitive(first..end) >= SHORTEST;
+            && repetitive(first..end) >= SHORTEST
+            && !is_interrupted(tile, table);
         self.tiles[tile].fetch_or(if is_inside { INSIDE } else { OUTSIDE }, Relaxed);
         is_inside
     }
@@ -109,20 +112,41 @@ impl Arrays {
         let Some(state) = self.tiles.get(tile) else { return 0 };
         if state.load(Relaxed) & COUNTED == 0 {
             let first = tile as u64 * TILE;
-            let starts = (first..first + TILE).step_by(TILE as usize / usize::from(PROBES));
+            let starts = (first..first + TILE).step_by(BETWEEN_PROBES);
             let starts = starts.map(|start| start as i64);
             table.prefetch_planes(starts.clone());
             let key_at = |start| {
                 let window = Window::new(table.planes::<1>(start)[0].map(|plane| plane as u32));
                 table.key(window.kmer(window.minimizer(false)))
             };
-            let (keys, mut buckets) = (Vec::from_iter(starts.map(key_at)), Vec::new());
+            let (keys, mut buckets) = (Vec::from_iter(starts.clone().map(key_at)), Vec::new());
             table.find_buckets(&keys, &mut buckets);
             let lists =
                 keys.into_iter().zip(buckets).map(|(key, it)| table.list(key, it, Simd::detect()));
-            let crowded = lists.filter(|list| self.is_crowded(list)).count() as u8;
-            state.fetch_or(COUNTED | crowded, Relaxed);
+            let crowded = lists
+                .zip(starts)
+                .filter(|&(list, at)| self.is_crowded(list) && is_periodic(at, table));
+            state.fetch_or(COUNTED | crowded.count() as u8, Relaxed);
         }
         state.load(Relaxed) % COUNTED
     }
+}
+
+/// Whether a kilobase that is no satellite lies in a `tile`, or so near that its reads may reach into it.
+fn is_interrupted(tile: usize, table: &SeedTable) -> bool {
+    let (first, margin) = (tile as i64 * TILE as i64, 2 * BETWEEN_PROBES as i64);
+    let starts = (first - margin..first + TILE as i64 + margin).step_by(BETWEEN_PROBES);
+    Vec::from_iter(starts.map(|at| is_periodic(at, table))).windows(2).any(|it| it == [false; 2])
+}
+
+/// Whether the 64 bases at `start` recur close by, as a satellite's do. Alpha's monomers have 171 bases, and may
+/// differ in a third of them. By chance about one such word in a hundred has so near a match, if it is rich in A and T.
+fn is_periodic(start: i64, table: &SeedTable) -> bool {
+    const LONGEST_PERIOD: i64 = 360;
+    const MOST_MISMATCHES: u32 = 29;
+    let [[low, high]] = table.planes(start);
+    (1..=LONGEST_PERIOD).flat_map(|period| [start + period, start - period]).any(|at| {
+        let [[other_low, other_high]] = table.planes(at);
+        (low ^ other_low | high ^ other_high).count_ones() <= MOST_MISMATCHES
+    })
 }

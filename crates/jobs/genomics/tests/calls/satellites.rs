@@ -17,9 +17,16 @@ const LISTED: Range<usize> = 106_496..131_072;
 /// A repeat of three kilobases, which is no such array.
 const SHORT: usize = 145_000;
 
+const TILE: usize = 8192;
+
 /// Copies of one monomer, about 1% from it.
 fn repeat(length: usize, rng: &mut Rng) -> String {
-    let mut bases = random_bases(171, rng).repeat(length / 171).into_bytes();
+    copies(171, length / 171, rng)
+}
+
+/// So `many` copies of a `unit` of that length, about 1% from it.
+fn copies(unit: usize, many: usize, rng: &mut Rng) -> String {
+    let mut bases = random_bases(unit, rng).repeat(many).into_bytes();
     for base in &mut bases {
         *base = if rng.u8(..100) == 0 { b"ACGT"[rng.usize(..4)] } else { *base };
     }
@@ -71,8 +78,7 @@ fn an_array_is_listed_and_has_no_call_or_claim_but_keeps_its_reads_and_its_neigh
 }
 
 #[test]
-fn a_short_array_is_called_and_a_long_one_is_listed_whole_though_a_tile_is_mostly_unique() {
-    const TILE: usize = 8192;
+fn a_short_array_is_called_and_so_is_unique_sequence_within_a_long_one() {
     let rng = &mut Rng::with_seed(3);
     let (short, mut long) = (repeat(3 * TILE, rng), repeat(8 * TILE, rng));
     long.replace_range(4 * TILE..4 * TILE + 5000, &random_bases(5000, rng));
@@ -82,10 +88,33 @@ fn a_short_array_is_called_and_a_long_one_is_listed_whole_though_a_tile_is_mostl
     let molecules = fragments(&cohort.chromosome(12 * TILE..15 * TILE, &snps), 30, 1);
     cohort.sequence("a", &Vec::from_iter(molecules.iter().map(String::as_str)));
 
+    let unique = Vec::from_iter((34 * TILE + 200..34 * TILE + 5000).step_by(500));
+    let snps = Vec::from_iter(unique.iter().map(|&at| cohort.snp(at)));
+    cohort.shear("a", &cohort.chromosome(33 * TILE..36 * TILE, &snps), 30);
+
     let records = cohort.call(Builtin, "");
-    let called = Vec::from_iter(records.iter().map(|it| it[1].parse::<usize>().unwrap() - 1));
+    let mut called = Vec::from_iter(records.iter().map(|it| it[1].parse::<usize>().unwrap() - 1));
+    assert_eq!(called.split_off(called.partition_point(|&it| it < 30 * TILE)), unique);
     // Some reads fit several copies alike.
     assert!(called.len() >= 6 && called.iter().all(|it| places.contains(it)), "{called:?}");
     let listed = fs::read_to_string(cohort.path("out/unreliable.bed")).unwrap();
-    assert_eq!(listed, format!("c0\t{}\t{}\tSatellite\n", 31 * TILE, 37 * TILE));
+    let line =
+        |[start, end]: [usize; 2]| format!("c0\t{}\t{}\tSatellite\n", start * TILE, end * TILE);
+    assert_eq!(listed, [[31, 33], [35, 37]].map(line).concat());
+}
+
+#[test]
+fn a_row_of_genes_is_called() {
+    for (unit, many) in [(6000, 16), (1500, 40)] {
+        let genes = copies(unit, many, &mut Rng::with_seed(4));
+        let (mut cohort, row) =
+            (Cohort::new(&[6_000_000], &[(50_000, &genes)]), 50_000..50_000 + genes.len());
+        let places = Vec::from_iter(row.clone().step_by(1000).skip(1));
+        let snps = Vec::from_iter(places.iter().map(|&at| cohort.snp(at)));
+        cohort.shear("a", &cohort.chromosome(row, &snps), 20);
+        let called = Vec::from_iter(cohort.passing().into_iter().map(|it| it.0));
+        assert!(called.iter().all(|it| places.contains(it)), "{called:?}");
+        assert!(10 * called.len() >= 9 * places.len(), "{} of {}", called.len(), places.len());
+        assert_eq!(fs::read_to_string(cohort.path("out/unreliable.bed")).unwrap(), "");
+    }
 }

@@ -83,3 +83,4 @@
 - [`--ped` misread a `.psam` file without families](ped-misreads-psam.md)
 - [An example's order, quoted pedigrees, and a dead link under `verify`](three-small-faults-of-inputs.md)
 - [`simulate`, `demo` and `index` replaced the user's files](tools-replace-the-users-files.md)
+- [One person's third copy filtered their own variants, and their relatives'](trisomy-filters-relatives.md)

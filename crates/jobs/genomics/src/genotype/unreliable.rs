@@ -60,6 +60,8 @@ struct Testimony<'a> {
     is_doubled: bool,
     /// Whether it has surely more reads than usual, of whatever alleles.
     is_deep: bool,
+    /// Whether it is surely a carrier, and surely has no more than its usual copies around there.
+    is_normal_carrier: bool,
     reads: u32,
     alternate_reads: u32,
 }
@@ -70,6 +72,13 @@ const EXCESS_HET: f64 = 40.0;
 /// From this one on, a depth that is only raised will do. It takes over 35 heterozygotes.
 const BEYOND_ANY_FAMILY: f64 = 100.0;
 const RAISED_DEPTH: f64 = 1.25;
+
+/// The `GQ` of a sure carrier.
+const SURE_GENOTYPE: u8 = 20;
+
+/// One normal carrier acquits a site against so many with extra copies: any family's. Where nearly all have
+/// them, as of a missing paralogue, somebody's depth will seem usual by chance.
+const OUTWEIGHED: usize = 5;
 
 /// A region reaches this far beyond the SNPs that gave it away.
 const PADDING: u64 = 100;
@@ -82,11 +91,7 @@ impl<'a> Judge<'a> {
 
     /// Takes a witness's report of its depths. Those of a block come before its evidence.
     pub fn add_report(&mut self, sample: usize, bytes: &[u8]) -> Result<()> {
-        let karyotype = &self.study.karyotype;
-        self.witnesses
-            .entry(sample)
-            .or_default()
-            .add_report(&postcard::from_bytes(bytes)?, karyotype);
+        self.witnesses.entry(sample).or_default().add_report(&postcard::from_bytes(bytes)?);
         Ok(())
     }
 
@@ -105,7 +110,7 @@ impl<'a> Judge<'a> {
 
     /// Ends the taking of evidence.
     pub fn deliberate(&mut self) {
-        self.witnesses.values_mut().for_each(Witness::find_stretches);
+        self.witnesses.values_mut().for_each(|it| it.find_stretches(&self.study.karyotype));
         let mut carriers = BTreeMap::<_, usize>::new();
         for position in self.witnesses.values().flat_map(Witness::sure_heterozygotes) {
             *carriers.entry(position).or_default() += 1;
@@ -173,8 +178,13 @@ impl<'a> Judge<'a> {
         let inheritance = self.study.karyotype.at(position);
         let each = self.witnesses.iter().map(|(&sample, witness)| {
             let (class, call) = variant.of_sample(sample);
+            let stretch = witness.stretch_near(position, PADDING);
             Testimony {
-                stretch: witness.stretch_near(position, PADDING),
+                stretch,
+                is_normal_carrier: call.is_carrier()
+                    && call.quality >= SURE_GENOTYPE
+                    && stretch.is_none()
+                    && witness.has_usual_depth_around(position, inheritance),
                 is_carrier: call.is_carrier(),
                 is_doubled: witness.is_doubled_at(position),
                 is_deep: witness.is_deep(position, &class.reads, inheritance),
@@ -204,7 +214,11 @@ fn goes_with_extra_copies(all: &[Testimony]) -> bool {
     let has_extra = |it: &&Testimony| it.stretch.is_some() || it.is_doubled || it.is_deep;
     let ordinary_carriers = all.iter().filter(|it| it.is_carrier && !has_extra(it)).count();
     let with_extra = all.iter().filter(has_extra);
-    ordinary_carriers <= with_extra.clone().count() && show_it_alike(with_extra)
+    let normal_carriers = all.iter().filter(|it| it.is_normal_carrier).count();
+    let others_with_extra = with_extra.clone().filter(|it| !it.is_normal_carrier).count();
+    ordinary_carriers <= with_extra.clone().count()
+        && OUTWEIGHED * normal_carriers < others_with_extra
+        && show_it_alike(with_extra)
 }
 
 /// Whether the same share of each one's reads shows the variant, by Pearson's test. That is so of a

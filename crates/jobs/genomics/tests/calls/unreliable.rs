@@ -442,3 +442,36 @@ fn a_missing_copy_of_a_short_repeat_is_masked() {
     assert_eq!(calls.passing, own);
     assert!(calls.unreliable.len() > differences.len() / 2, "{calls:?}");
 }
+
+/// SNPs at random, about so far `apart`.
+fn scattered(lab: &mut Lab, span: Range<usize>, apart: usize) -> Vec<usize> {
+    (span.start + 400..span.end - 400).step_by(20).filter(|_| lab.rng.usize(..apart) < 20).collect()
+}
+
+#[test]
+fn a_trisomy_filters_no_call() {
+    for depth in [30, 60] {
+        let (mut lab, third) = (Lab::new(&["1", "21"], &[200_000, 280_000]), 200_000..280_000);
+        lab.heterozygote("a", 0..third.start, depth, &[]);
+        let mut all = Vec::new();
+        for _ in 0..3 {
+            let own = scattered(&mut lab, third.clone(), 1800);
+            lab.copy("a", third.clone(), depth / 2, &own);
+            all.extend(own.iter().map(|at| at - third.start));
+        }
+        all.sort_unstable();
+        all.dedup();
+        lab.assert_all_pass("", &all);
+    }
+}
+
+#[test]
+fn one_persons_extra_copies_filter_no_variant_of_a_relative_who_has_none() {
+    let (mut lab, own) = (Lab::of_one_contig(), snps_with_odd(100));
+    lab.heterozygote("mother", 0..GENOME, 30, &own);
+    for child in ["first", "second"] {
+        lab.heterozygote(child, 0..GENOME, 30, &own);
+        lab.heterozygote(child, ODD, 30, &own);
+    }
+    lab.assert_all_pass("", &own);
+}

@@ -6,7 +6,11 @@
 //! Noise and damage give a homozygote a few reads of another base, and its own allele then has the reads of
 //! two chromosomes, as beside a paralogue. So sites are looked at only where the depth itself is raised.
 
-use std::{collections::BTreeMap, f64::consts::LN_2, ops::Range};
+use std::{
+    collections::BTreeMap,
+    f64::consts::LN_2,
+    ops::{Range, RangeInclusive},
+};
 
 use super::Reason;
 use crate::{
@@ -78,6 +82,13 @@ const FRAGMENT: f64 = 300.0;
 const USUAL_HETS: f64 = 0.001;
 const PARALOGOUS_HETS: f64 = 0.003;
 
+/// The depth of three copies over the usual, in most steps and in their mean.
+const THREE_COPIES: Range<f64> = 1.2..1.85;
+const MOST_FOR_THREE_COPIES: f64 = 1.62;
+
+/// That is looked for over 16 kb, or over all of a block that has only 4 or 8.
+const TRIPLED_STEPS: RangeInclusive<usize> = 16..=64;
+
 /// A paralogue's reads thin out over so many positions beyond where the depth is surely raised.
 const SLOPE: u64 = 2 * STEP;
 
@@ -100,7 +111,7 @@ const SURELY_SUSPECT: f64 = 6.0;
 const SCORED_DEPTH: f64 = 40.0;
 
 impl Witness {
-    pub fn add_report(&mut self, Report { histogram, levels }: &Report, karyotype: &Karyotype) {
+    pub fn add_report(&mut self, Report { histogram, levels }: &Report) {
         // The mitochondrion has any number of copies, and they may differ.
         let nuclear = [Inheritance::Autosomal, Inheritance::X, Inheritance::Y].into_iter();
         self.baselines =
@@ -110,12 +121,41 @@ impl Witness {
             (window_start(window)..).step_by(STEP as usize).zip(level.depths())
         });
         self.steps = steps.collect();
-        let score = |&(start, depth): &(u64, f64)| {
+    }
+
+    /// Finds where it has more reads than usual, and more than a third copy of its own would give.
+    fn find_raised(&mut self, karyotype: &Karyotype) {
+        let tripled = self.tripled_steps(karyotype);
+        let score = |(&(start, depth), is_tripled): (&(u64, f64), bool)| {
+            let depth = if is_tripled { depth / 1.5 } else { depth };
             Some((start, self.baselines.get(&karyotype.at(start))?.score_of_step(depth)))
         };
-        let scores = Vec::from_iter(self.steps.iter().filter_map(score));
+        let scores = Vec::from_iter(self.steps.iter().zip(tripled).filter_map(score));
         let raised = runs(&scores, |&(_, score), _| score, SURELY_RAISED);
         self.raised = raised.iter().map(|run| run[0].0..run[run.len() - 1].0 + STEP).collect();
+    }
+
+    /// For each step, whether it lies in a trisomy or a long duplication: a stretch that is half as deep again as
+    /// usual, with no more heterozygous SNPs than a person's own chromosomes have.
+    fn tripled_steps(&self, karyotype: &Karyotype) -> Vec<bool> {
+        let mut tripled = vec![false; self.steps.len()];
+        let length = self.steps.len().clamp(*TRIPLED_STEPS.start(), *TRIPLED_STEPS.end());
+        for (first, steps) in self.steps.windows(length).enumerate().step_by(WINDOW / STEP as usize)
+        {
+            let (start, end) = (steps[0].0, steps[length - 1].0 + STEP);
+            let Some(usual) = self.usual_depth(karyotype.at(start)) else { continue };
+            let fitting = steps.iter().filter(|it| THREE_COPIES.contains(&(it.1 / usual))).count();
+            let before = |position| self.hets.partition_point(|het| het.position < position);
+            let most_hets = PARALOGOUS_HETS * (length as u64 * STEP) as f64;
+            let mean = steps.iter().map(|it| it.1).sum::<f64>() / length as f64;
+            if 3 * fitting >= 2 * length
+                && mean < MOST_FOR_THREE_COPIES * usual
+                && ((before(end) - before(start)) as f64) < most_hets
+            {
+                tripled[first..first + length].fill(true);
+            }
+        }
+        tripled
     }
 
     /// Takes that of the window at `origin`, before its sites.
@@ -168,7 +208,8 @@ impl Witness {
     }
 
     /// Where its depth is raised, first finds where its heterozygous SNPs are too deep, and then where those are suspect.
-    pub fn find_stretches(&mut self) {
+    pub fn find_stretches(&mut self, karyotype: &Karyotype) {
+        self.find_raised(karyotype);
         // A run starts where the depth happens to be high, so its first site counts only half.
         let gap =
             |het: &Het, last: Option<&Het>| last.map(|it| (het.position - it.position) as f64);
@@ -204,6 +245,14 @@ impl Witness {
 
     pub fn usual_depth(&self, inheritance: Inheritance) -> Option<f64> {
         self.baselines.get(&inheritance).map(|baseline| baseline.usual)
+    }
+
+    /// Whether its depth over a kilobase around `position` is nearer to the usual than to that of one more copy.
+    pub fn has_usual_depth_around(&self, position: u64, inheritance: Inheritance) -> bool {
+        let depths = self.step_depths(position, SLOPE);
+        let (sum, steps) = depths.fold((0.0, 0.0), |(sum, steps), it| (sum + it, steps + 1.0));
+        let is_usual = |usual| sum < THREE_COPIES.start * usual * steps;
+        !is_near(&self.raised, position) && self.usual_depth(inheritance).is_some_and(is_usual)
     }
 
     /// Whether its `reads` at `position` are much likelier with twice the usual copies.

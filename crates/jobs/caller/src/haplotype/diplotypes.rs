@@ -40,6 +40,11 @@ impl Diplotypes {
         Self { haplotypes: fits.len(), likelihoods, slips }
     }
 
+    /// The Phred-scaled likelihood of a `pair` of haplotypes.
+    pub fn likelihood(&self, pair: [usize; 2]) -> f64 {
+        self.likelihoods[genotype_index(pair)]
+    }
+
     /// Each pair of haplotypes, with its Phred-scaled likelihood times its prior.
     pub fn posteriors(&self, haplotypes: &[Haplotype]) -> Vec<([usize; 2], f64)> {
         // In a tangled repeat, haplotypes that are one slip apart may share none of their events.

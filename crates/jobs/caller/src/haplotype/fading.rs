@@ -2,7 +2,7 @@
 //!
 //! Most reads of one strand then err alike, and spell a haplotype. The other strand meets the same place
 //! before the run, and is sound. So a haplotype is not believed if it rests on one strand's *echoes*: the
-//! bases that repeat a run which the read has just given.
+//! bases that repeat a run which the read has just given, and the other strand speaks against it.
 
 use std::ops::Range;
 
@@ -20,6 +20,10 @@ const RUN: usize = 8;
 const CYCLES: usize = 60;
 const REACH: i32 = (RUN + CYCLES) as i32;
 
+/// Of the odds against fading, the other strand and the priors must make up this much: about six reads, against one
+/// SNP of good bases. Fewer may well have missed a true heterozygote's allele. See `journal/filters-that-cost-calls.md`.
+const OTHER_STRANDS_SHARE: f64 = 0.75;
+
 /// Whether a `snp` gives the base of a run that lies near enough for it to be an echo.
 pub fn may_be_echo(snp: &Event, reference: &Reference) -> bool {
     let Allele::Base(base) = snp.allele else { return false };
@@ -27,7 +31,8 @@ pub fn may_be_echo(snp: &Event, reference: &Reference) -> bool {
     near.split(|&it| it != base).any(|run| run.len() >= RUN)
 }
 
-/// The same candidates with one strand's echoes ignored, if the `best` pair is then far behind another.
+/// The same candidates with one strand's echoes ignored, if the `best` pair is then far behind another, which the
+/// other strand prefers too.
 pub fn without_echoes<'a>(
     candidates: &Candidates<'a>,
     best: [usize; 2],
@@ -68,9 +73,22 @@ pub fn without_echoes<'a>(
         let trial = candidates.ignoring(echoes)?;
         let posteriors =
             Diplotypes::new(&trial, pile, &model.slippage).posteriors(&trial.haplotypes);
-        let least = posteriors.iter().map(|it| it.1).fold(f64::MAX, f64::min);
+        let &(rival, least) = posteriors.iter().min_by(|a, b| a.1.total_cmp(&b.1))?;
         let behind = posteriors[genotype_index(best)].1 - least;
-        (behind > 0.0 && behind >= rarity(is_reverse, window, pile, model)).then_some(trial)
+        let rarity = rarity(is_reverse, window, pile, model);
+        if behind <= 0.0 || behind < rarity {
+            return None;
+        }
+        // Without its echoes a strand can show only the reference, and so would outvote a true variant.
+        let own = (0..candidates.reads.len()).flat_map(|read| {
+            let is_own = gave(candidates, read, is_reverse, window, pile);
+            (0..candidates.text(read).0.len()).filter(is_own).map(move |offset| (read, offset))
+        });
+        let other_strand = Diplotypes::new(&candidates.ignoring(own)?, pile, &model.slippage);
+        let denial = other_strand.likelihood(best) - other_strand.likelihood(rival);
+        let posteriors = other_strand.posteriors(&candidates.haplotypes);
+        let behind = posteriors[genotype_index(best)].1 - posteriors[genotype_index(rival)].1;
+        (denial > 0.0 && behind > OTHER_STRANDS_SHARE * rarity).then_some(trial)
     })
 }
 
@@ -96,6 +114,19 @@ fn rarity(is_reverse: bool, window: &Range<i32>, pile: &Pile, model: &ErrorModel
     (DECIBELS_A_QUALITY * sum / count).min(MOST_DECIBELS)
 }
 
+/// Tells whether one strand gave the base at an offset of the excerpt with this `index`.
+fn gave<'a>(
+    candidates: &Candidates,
+    index: usize,
+    is_reverse: bool,
+    window: &Range<i32>,
+    pile: &'a Pile,
+) -> impl Fn(&usize) -> bool + Copy + use<'a> {
+    let read = &pile.reads[candidates.reads[index].read];
+    let first = window.start.max(read.extent().start);
+    move |&offset| read.is_reverse_at(first + offset as i32) == is_reverse
+}
+
 /// The echoes among the bases that one strand gave of the excerpt with this `index`, each after that index.
 fn echoes(
     candidates: &Candidates,
@@ -106,8 +137,7 @@ fn echoes(
     earlier: &mut Spelling,
 ) -> Vec<(usize, usize)> {
     let (read, bases) = (&pile.reads[candidates.reads[index].read], candidates.text(index).0);
-    let first = window.start.max(read.extent().start);
-    let is_own = |&offset: &usize| read.is_reverse_at(first + offset as i32) == is_reverse;
+    let is_own = gave(candidates, index, is_reverse, window, pile);
     if ![0, bases.len() - 1].iter().any(is_own) {
         return Vec::new();
     }

@@ -80,3 +80,22 @@ fn snps_that_repeat_a_run_are_called_where_an_amplicon_is_read_in_one_direction(
     let calls = cohort.genotypes_with(Builtin, "--keep-duplicates");
     assert_eq!(calls, ["c0 1046 C A 0/1", "c0 1049 C A 0/1"]);
 }
+
+#[test]
+fn a_snp_after_a_run_is_called_where_a_shallow_amplicon_alone_gives_the_other_strand() {
+    let mut cohort = with_runs('T');
+    let other = |from: usize| from + cohort.genome[from..].find(|it| it != 'T').unwrap();
+    let places = Vec::from_iter(runs().map(|start| other(start + RUN + 6)));
+    for (number, &at) in places.iter().enumerate() {
+        // By chance, the shallow one may have few reads of the SNP.
+        let shown = 1 + number % 4;
+        for (edits, shallow) in [(&[(at, 1, "T")][..], shown), (&[], 12 - shown)] {
+            let [deep, other] =
+                [50, 200].map(|by| cohort.chromosome(at - by..at - by + 250, edits));
+            cohort.sequence("a", &[vec![&*deep; 44], vec![&*other; shallow]].concat());
+        }
+    }
+    let records = cohort.call(Builtin, "--keep-duplicates");
+    let called = records.iter().map(|it| (it[1].parse::<usize>().unwrap() - 1, &it[9][..3]));
+    assert_eq!(Vec::from_iter(called), Vec::from_iter(places.iter().map(|&at| (at, "0/1"))));
+}

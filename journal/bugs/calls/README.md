@@ -35,6 +35,7 @@
 - [Many contigs broke `--memory`](calls-10-many-contigs-memory.md)
 - [A BAM with two primary records for a mate is not always refused](calls-11-bam-mate-twice.md)
 - [An indel beside another gap was not left-aligned](calls-12-indel-not-left-aligned.md)
+- [The commonest mitochondrial allele was not the genotype](commonest-mitochondrial-indel.md)
 - [A CRAM without M5 was decoded with the wrong reference](cram-without-m5-gets-other-reference.md)
 - [Rows of genes, and unique sequence between arrays, were given up as satellite](genes-taken-for-satellite.md)
 - [The guide's plink2 loop lost a shard](guide-plink-loop-drops-a-shard.md)
@@ -47,6 +48,7 @@
 - [Under `--cram`, one row cost every sample's saved work](large-inputs-05-cram-row-costs-every-sample.md)
 - [Patterns paired the wrong files if an R1 and an R2 were both missing](large-inputs-07-patterns-pair-wrong-files.md)
 - [`logstep index` passed an edited reference, and a truncated one](large-inputs-08-reference-edit-unnoticed.md)
+- [Another sample's true SNP became a false one](neighbours-snp-becomes-a-false-one.md)
 - [An insertion is lost if both mates of an amplicon are clipped at it](new-call-amplicon-insertion-lost.md)
 - [Merged mates put an amplicon's alleles on different strands](new-call-amplicon-strands-made-up.md)
 - [A CRAM file forgets the libraries of the BAM file that it was made from](new-call-cram-forgets-libraries.md)

@@ -301,8 +301,12 @@ impl Batch<'_> {
             match here {
                 0 => self.add_strays(column, &[], results.findings),
                 _ => {
-                    let weighed = snp::weigh(self.pile, column.position(), &self.model.calibration);
-                    results.add_site(weighed, self.pile);
+                    let (mut site, sightings) =
+                        snp::weigh(self.pile, column.position(), &self.model.calibration);
+                    if self.mitochondrion.contains(&column.position()) {
+                        site = site.favouring_commonest_allele();
+                    }
+                    results.add_site((site, sightings), self.pile);
                 }
             }
         }
@@ -320,10 +324,12 @@ impl Batch<'_> {
 
     /// Reports the part of a window that is `own`.
     fn report(&self, verdict: Verdict, own: Range<i32>, results: &mut Results) {
-        let Verdict { sites, realigned, .. } = verdict;
+        let Verdict { sites, refuted, realigned, .. } = verdict;
         for column in self.columns.within(own.clone()) {
             let place = (column.position() as u32, Kind::Snp);
-            if !sites.iter().any(|(site, _)| (site.offset, site.kind) == place) {
+            let has_site = sites.iter().any(|(site, _)| (site.offset, site.kind) == place);
+            // As strays, a refuted SNP's bases would overrule the haplotypes wherever another sample has it.
+            if !has_site && !refuted.contains(&column.position()) {
                 self.add_strays(column, &realigned, results.findings);
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! A cell has many copies of it, so an allele may have any share of the reads.
 
-use super::{Observation, Site};
+use super::{Observation, Site, genotype_index};
 
 /// The depth to which its piles are thinned.
 pub const DEPTH_LIMIT: u32 = 5000;
@@ -17,6 +17,18 @@ pub fn is_notable(reads: u32, all: u32) -> bool {
 }
 
 impl Site {
+    /// A mitochondrial genotype is the commonest allele. Where the reads are mixed, that need not be the one
+    /// that explains the others' reads best, as slips or errors.
+    pub fn favouring_commonest_allele(self) -> Self {
+        let reads = |index: usize| self.alleles[index].1.reads;
+        let all = 0..self.alleles.len();
+        let likeliest = all.clone().min_by_key(|&it| self.likelihoods[genotype_index([it; 2])]);
+        match likeliest.map(reads) < all.map(reads).max() {
+            true => self.weighed_by_counts(),
+            false => self,
+        }
+    }
+
     /// The indexes of its alternate alleles that are [notable](is_notable).
     pub fn notable_alleles(&self) -> impl Iterator<Item = usize> {
         let all = self.reads();

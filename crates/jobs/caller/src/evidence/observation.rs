@@ -315,6 +315,8 @@ impl Plain {
             Depth { sure: matching - doubtful, unsure: doubtful }.weight_across(locus.reach);
 
         let mut likelihoods: SmallVec<[u16; 10]> = weight::likelihoods(&weights).collect();
+        let least = likelihoods[0].saturating_sub(MOST_FOR_STRAYS);
+        likelihoods.iter_mut().for_each(|likelihood| *likelihood = least.max(*likelihood));
         if is_doubtful {
             doubt::allow_for_unseen_chromosome(weights.len(), &mut likelihoods);
         }
@@ -331,3 +333,7 @@ fn usual_quality(reach: u32) -> u8 {
 }
 
 const UNSURE_QUALITY: u8 = 2;
+
+/// The most decibels by which strays speak against the reference. Any that seem to prove more lie in a window, and
+/// fit some other haplotype as well. The sample's gVCF has no record of them.
+const MOST_FOR_STRAYS: u16 = 9;

@@ -88,11 +88,16 @@ impl Site {
         Self::new(offset, kind, alleles, likelihoods)
     }
 
-    /// An indel's site, each of whose reads is taken to be wrong once in a thousand times.
-    pub fn from_counts(offset: u32, alleles: Alleles) -> Self {
+    /// A site each of whose reads is taken to be wrong once in a thousand times.
+    pub fn from_counts(offset: u32, kind: Kind, alleles: Alleles) -> Self {
         let weighed =
             alleles.into_iter().map(|(allele, it)| (allele, it, Weight::of(it.reads, 30)));
-        Self::from_weights(offset, Kind::Indel, weighed)
+        Self::from_weights(offset, kind, weighed)
+    }
+
+    /// The same site, weighed [so](Self::from_counts).
+    pub fn weighed_by_counts(self) -> Self {
+        Self { depth: self.depth, ..Self::from_counts(self.offset, self.kind, self.alleles) }
     }
 
     /// A site without phase, all of whose reads show one of the `alleles`.

@@ -21,14 +21,15 @@ use crate::{
     repeat::Repeat,
 };
 
-/// Each site at which a haplotype differs from the reference and the reads leave it a chance.
+/// Each site at which a haplotype differs from the reference and the reads leave it a chance. Then the positions
+/// of the window's SNPs that have none.
 pub fn sites(
     window: &Window,
     candidates: &Candidates,
     posteriors: &[([usize; 2], f64)],
     pile: &Pile,
     slippage: &Slippage,
-) -> Vec<(Site, Vec<Sighting>)> {
+) -> (Vec<(Site, Vec<Sighting>)>, Vec<i32>) {
     let events = candidates.haplotypes.iter().flat_map(|haplotype| &haplotype.records);
     let mut places: Vec<_> = events.map(|event| event.site()).collect();
     places.sort_unstable();
@@ -43,11 +44,18 @@ pub fn sites(
     let is_long =
         |allele: &Allele| allele.change().unsigned_abs() as usize >= duplication::SHORTEST;
     let long_gaps = best.into_iter().flatten().filter(|event| is_long(&event.allele));
+    let mut refuted = Vec::new();
     let weigh = |(position, kind)| {
         let locus = Locus::new(candidates, &order, position, kind, slippage);
         let table = locus.likelihoods(posteriors);
         let is_hopeless = kind == Kind::Snp && locus.is_hopeless(&table);
         if is_hopeless && !window.is_mitochondrial {
+            let mut plausible =
+                window.snps.iter().filter(|snp| snp.position == position).peekable();
+            let is_weighed = |snp: &Event| locus.alleles.iter().any(|it| *it.0 == snp.allele);
+            refuted.extend(
+                (plausible.peek().is_some() && plausible.all(is_weighed)).then_some(position),
+            );
             return None;
         }
         let mut counts = counter.count(&locus);
@@ -78,9 +86,11 @@ pub fn sites(
             site.depth -= support.reads - anchored.reads;
             *support = anchored;
         }
-        // A mitochondrial genotype is the commonest allele, and not the one that most reads fit.
-        if window.is_mitochondrial && locus.has_long_gap() && counts.lacking == 0 {
-            site = Site { depth: site.depth, ..Site::from_counts(site.offset, site.alleles) };
+        if window.is_mitochondrial && counts.lacking == 0 {
+            site = match locus.has_long_gap() {
+                true => site.weighed_by_counts(),
+                false => site.favouring_commonest_allele(),
+            };
         }
         // Where most molecules lack the site, a few errors in their reads may be all that it has.
         let all = site.reads() + counts.lacking;
@@ -89,7 +99,7 @@ pub fn sites(
         (!is_hopeless || site.alleles[1..].iter().any(is_notable))
             .then_some((site, counts.sightings))
     };
-    places.into_iter().filter_map(weigh).collect()
+    (places.into_iter().filter_map(weigh).collect(), refuted)
 }
 
 /// Whether an `event` beside a guess is the insertion, or comes only with that in the `best` haplotypes.
@@ -116,7 +126,7 @@ fn contenders(haplotypes: &[Haplotype], posteriors: &[([usize; 2], f64)]) -> Vec
     haplotypes.iter().map(contends).collect()
 }
 
-/// What is less likely than the best by this many decibels has no chance. Such a SNP leaves only strays.
+/// What is less likely than the best by this many decibels has no chance.
 const HOPELESS: f64 = 20.0;
 
 /// One site's alleles among the haplotypes.

@@ -234,7 +234,7 @@ fn add_deletion(
         alleles = site.alleles;
     }
     alleles.push((Allele::Deletion(length as u32), crossing));
-    sites.push(Site::from_counts(anchor, alleles));
+    sites.push(Site::from_counts(anchor, Kind::Indel, alleles));
 
     // A read that ends just past the junction is not clipped, and its last bases look like SNPs.
     // Any other bases between the two sides may lie a little outside `span`.

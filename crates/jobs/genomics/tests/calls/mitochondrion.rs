@@ -201,3 +201,26 @@ fn a_rare_insertion_has_a_record_though_many_of_its_reads_have_no_gap() {
     add_copies(&mut cohort, "a", &[], 3000);
     assert_eq!(cohort.call(Builtin, "").len(), insertions.len());
 }
+
+#[test]
+fn the_commonest_length_of_a_run_is_the_genotype() {
+    let runs = [(1000, "CAAAAAAAG"), (2000, "GTTTTTTC"), (3000, "ACCCCCCCT"), (4000, "CAAAAAAG")];
+    let mut cohort = cohort(&runs);
+    let edits = [(1001, 1, ""), (2001, 1, ""), (3001, 0, "C"), (4001, 0, "A")];
+    for (sample, depths) in [("most", [600, 400]), ("fewer", [400, 600])] {
+        add_copies(&mut cohort, sample, &edits, depths[0]);
+        add_copies(&mut cohort, sample, &[], depths[1]);
+    }
+    let records = cohort.call(Builtin, "--gvcf");
+    for (position, _) in runs {
+        let record = record_at(&records, position);
+        assert_eq!(
+            [&record[6], value(record, 0, "GT"), value(record, 1, "GT")],
+            ["PASS", "1", "0"]
+        );
+        for (sample, genotype) in [("most", "1"), ("fewer", "0")] {
+            let gvcf = cohort.records(&format!("out/samples/{sample}.g.vcf.gz"));
+            assert_eq!(value(record_at(&gvcf, position), 0, "GT"), genotype, "{sample}");
+        }
+    }
+}

@@ -63,3 +63,28 @@ fn reads_that_end_just_past_a_shortened_repeat_show_its_length_and_no_snp() {
     assert_eq!((&*record[1], record[3].len(), record[4].len()), ("1500", 19, 1), "{record:?}");
     assert_eq!(value(record, 0, "GT"), "0/1");
 }
+
+#[test]
+fn a_snp_that_another_sample_has_in_a_repeat_is_not_given_to_one_whose_indels_mimic_it() {
+    let repeat = format!("CT{}AA{}ATCTG", "AC".repeat(12), "AC".repeat(6));
+    let starts = Vec::from_iter((500..60_000).step_by(500));
+    let mut cohort =
+        Cohort::new(&[60_500], &Vec::from_iter(starts.iter().map(|&at| (at, &*repeat))));
+    let left = |(number, at): (usize, &usize)| [(at + 2, 2, ""), (at + 2, 0, "ACAC")][number % 2];
+    let chromosomes = [
+        ("indels", Vec::from_iter(starts.iter().map(|at| (at + 28, 4, "")))),
+        ("indels", starts.iter().enumerate().map(left).collect()),
+        ("snps", starts.iter().map(|at| (at + 27, 1, "C")).collect()),
+    ];
+    for (sample, edits) in chromosomes {
+        cohort.shear(sample, &cohort.chromosome(0..60_500, &edits), 15);
+    }
+    let records = cohort.call(Builtin, "--gvcf");
+    let gvcf = cohort.records("out/samples/indels.g.vcf.gz");
+    let snps = Vec::from_iter(records.iter().filter(|it| it[3].len() == 1 && it[4].len() == 1));
+    assert!(snps.len() > starts.len() * 9 / 10, "{}", snps.len());
+    for snp in snps.into_iter().filter(|it| value(it, 0, "GT").contains('1')) {
+        let is_own = gvcf.iter().any(|it| it[1] == snp[1] && it[4] != "<NON_REF>");
+        assert!(is_own, "{snp:?}");
+    }
+}

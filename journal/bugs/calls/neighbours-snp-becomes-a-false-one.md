@@ -6,8 +6,10 @@
 
 **Cause.** Reads that end within the repeat have no gap, and their mismatches stayed as strays, though the haplotypes had ruled the SNP out. The cohort weighed those as a plain pileup.
 
-**Fix.** A SNP that the haplotypes have ruled out leaves no strays (`pileup.rs`). And strays speak against the reference by 9 dB at most, since a column with 10 has been weighed (`evidence/observation.rs`). That holds for old evidence too. [The figures](../../filters-that-cost-calls.md#strays).
+**Fix.** Strays speak against the reference by 9 dB at most, since a column with 10 has been weighed (`evidence/observation.rs`). That holds for old evidence too. [The figures](../../filters-that-cost-calls.md#strays).
 
-**Test.** `a_snp_that_another_sample_has_in_a_repeat_is_not_given_to_one_whose_indels_mimic_it`.
+**Open.** The sample [may still be an unsure carrier](../open/neighbours-snp-leaves-an-unsure-carrier.md).
+
+**Test.** `indels_that_mimic_another_samples_snp_make_no_sure_carrier`.
 
 **Cost.** At 2x to 4x, a few sites have a lower `QUAL`.

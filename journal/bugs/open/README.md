@@ -2,6 +2,7 @@
 
 - [Three steps still start from zero at each loss of the leader](leaders-last-steps-need-one-epoch.md)
 - [A key that outlasts the leader, or its own node, is never reduced](loss-discards-a-whole-wave.md)
+- [Indels in a repeat can make a sample an unsure carrier of another's SNP](neighbours-snp-leaves-an-unsure-carrier.md)
 - [Rare false failures, exclusions and long waits in fresh seeds of the simulator](new-control-found-by-fresh-seeds.md)
 - [Between steps, a Python script fails on faults that a step survives](new-python-gives-up-between-steps.md)
 - [A closed delivered folder that is moved away unasked comes back open](moved-folder-comes-back-open.md)

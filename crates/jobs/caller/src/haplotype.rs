@@ -68,8 +68,6 @@ pub struct Window {
 pub struct Verdict {
     /// By position, each with the reads that tell of its phase.
     pub sites: Vec<(Site, Vec<Sighting>)>,
-    /// The positions, ascending, of the plausible SNPs that the haplotypes have ruled out.
-    pub refuted: Vec<i32>,
     /// The indexes of the reads that best fit a haplotype with a gap, whose mismatches mean nothing.
     pub realigned: Vec<usize>,
     /// Those of them that fit it well.
@@ -122,10 +120,8 @@ impl Window {
         }
         let posteriors = diplotypes.posteriors(&candidates.haplotypes);
         duplication::expose_snps(&mut candidates, &posteriors);
-        let (sites, refuted) = sites::sites(self, &candidates, &posteriors, pile, &model.slippage);
         Verdict {
-            sites,
-            refuted,
+            sites: sites::sites(self, &candidates, &posteriors, pile, &model.slippage),
             realigned: realigned(&candidates, u32::MAX),
             explained: realigned(&candidates, candidates::MISFIT),
         }

@@ -324,12 +324,10 @@ impl Batch<'_> {
 
     /// Reports the part of a window that is `own`.
     fn report(&self, verdict: Verdict, own: Range<i32>, results: &mut Results) {
-        let Verdict { sites, refuted, realigned, .. } = verdict;
+        let Verdict { sites, realigned, .. } = verdict;
         for column in self.columns.within(own.clone()) {
             let place = (column.position() as u32, Kind::Snp);
-            let has_site = sites.iter().any(|(site, _)| (site.offset, site.kind) == place);
-            // As strays, a refuted SNP's bases would overrule the haplotypes wherever another sample has it.
-            if !has_site && !refuted.contains(&column.position()) {
+            if !sites.iter().any(|(site, _)| (site.offset, site.kind) == place) {
                 self.add_strays(column, &realigned, results.findings);
             }
         }

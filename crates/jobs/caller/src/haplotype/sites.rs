@@ -21,15 +21,14 @@ use crate::{
     repeat::Repeat,
 };
 
-/// Each site at which a haplotype differs from the reference and the reads leave it a chance. Then the positions
-/// of the window's SNPs that have none.
+/// Each site at which a haplotype differs from the reference and the reads leave it a chance.
 pub fn sites(
     window: &Window,
     candidates: &Candidates,
     posteriors: &[([usize; 2], f64)],
     pile: &Pile,
     slippage: &Slippage,
-) -> (Vec<(Site, Vec<Sighting>)>, Vec<i32>) {
+) -> Vec<(Site, Vec<Sighting>)> {
     let events = candidates.haplotypes.iter().flat_map(|haplotype| &haplotype.records);
     let mut places: Vec<_> = events.map(|event| event.site()).collect();
     places.sort_unstable();
@@ -44,18 +43,11 @@ pub fn sites(
     let is_long =
         |allele: &Allele| allele.change().unsigned_abs() as usize >= duplication::SHORTEST;
     let long_gaps = best.into_iter().flatten().filter(|event| is_long(&event.allele));
-    let mut refuted = Vec::new();
     let weigh = |(position, kind)| {
         let locus = Locus::new(candidates, &order, position, kind, slippage);
         let table = locus.likelihoods(posteriors);
         let is_hopeless = kind == Kind::Snp && locus.is_hopeless(&table);
         if is_hopeless && !window.is_mitochondrial {
-            let mut plausible =
-                window.snps.iter().filter(|snp| snp.position == position).peekable();
-            let is_weighed = |snp: &Event| locus.alleles.iter().any(|it| *it.0 == snp.allele);
-            refuted.extend(
-                (plausible.peek().is_some() && plausible.all(is_weighed)).then_some(position),
-            );
             return None;
         }
         let mut counts = counter.count(&locus);
@@ -99,7 +91,7 @@ pub fn sites(
         (!is_hopeless || site.alleles[1..].iter().any(is_notable))
             .then_some((site, counts.sightings))
     };
-    (places.into_iter().filter_map(weigh).collect(), refuted)
+    places.into_iter().filter_map(weigh).collect()
 }
 
 /// Whether an `event` beside a guess is the insertion, or comes only with that in the `best` haplotypes.
@@ -126,7 +118,7 @@ fn contenders(haplotypes: &[Haplotype], posteriors: &[([usize; 2], f64)]) -> Vec
     haplotypes.iter().map(contends).collect()
 }
 
-/// What is less likely than the best by this many decibels has no chance.
+/// What is less likely than the best by this many decibels has no chance. Such a SNP leaves only strays.
 const HOPELESS: f64 = 20.0;
 
 /// One site's alleles among the haplotypes.

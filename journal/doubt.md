@@ -66,7 +66,7 @@ signs, since all of a region may be divergent. A dip is not followed into the ne
 ## Not mended: the qualities of indels at 6x
 On four people and 20 Mb with stutter, 17 indel records with a QUAL from 15 to 30 are false where 3 are foretold. Some
 are slips that several samples share, and some are true variants spelt wrongly in tangled repeats. Every remedy that we
-tried traded errors for calibration, so none was kept.
+tried traded errors for calibration, so none was kept. `QUAL` has since been [fitted apart from the genotypes](bugs/calls/qual-too-hopeful.md).
 
 | Likelihoods in repeats that slip | False, and foretold | Indel errors at 6x | At 30x |
 | --- | --- | --- | --- |

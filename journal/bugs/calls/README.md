@@ -84,6 +84,7 @@
 - [One badly overrated quality made heterozygotes homozygous](new-call-usual-quality-of-a-bad-bin.md)
 - [`--ped` misread a `.psam` file without families](ped-misreads-psam.md)
 - [True SNPs beside a run were taken for fading](snps-beside-runs-taken-for-fading.md)
+- [At 6x, `QUAL` was too hopeful](qual-too-hopeful.md)
 - [An example's order, quoted pedigrees, and a dead link under `verify`](three-small-faults-of-inputs.md)
 - [`simulate`, `demo` and `index` replaced the user's files](tools-replace-the-users-files.md)
 - [One person's third copy filtered their own variants, and their relatives'](trisomy-filters-relatives.md)

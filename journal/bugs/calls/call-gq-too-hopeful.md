@@ -14,7 +14,7 @@ The shares were read off seed 561204. These are the carriers of seed 11, with a 
 | SNPs | 237 and 169 | 175 and 199 |
 | Indels | 54 and 29 | 40 and 37 |
 
-Both sets are simulated, from one person's variants. A gVCF's `GQ` still follows its `PL`, as other tools expect, and `QUAL` is as hopeful as before.
+Both sets are simulated, from one person's variants. A gVCF's `GQ` still follows its `PL`, as other tools expect, and `QUAL` [followed later](qual-too-hopeful.md).
 
 **Test.** `a_genotype_of_few_reads_is_less_sure_than_its_likelihoods_say`.
 

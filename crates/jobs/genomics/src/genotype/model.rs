@@ -87,7 +87,10 @@ fn weigh(Candidate { locus, classes, .. }: &Candidate, least: f64) -> Option<Gen
     let call = |class: &Class| {
         Sample::new(class).map_or(Call::missing(class.ploidy), |sample| chooser.choose(&sample))
     };
-    Some(Genotypes { quality: quality.max(0.0), calls: classes.iter().map(call).collect() })
+    let calls = Vec::from_iter(classes.iter().map(call));
+    let carriers = classes.iter().zip(&calls).filter(|(_, call)| call.is_carrier());
+    let deepest = carriers.map(|(class, _)| class.reads.reads()).max().unwrap_or(0);
+    Some(Genotypes { quality: calibrated_for_site(quality, locus.kind, deepest), calls })
 }
 
 /// A sample that has something to say, and stands for its whole class.
@@ -350,11 +353,21 @@ impl<'a> Chooser<'a> {
 fn calibrated(quality: f64, kind: Kind, reads: u32) -> f64 {
     /// Lower qualities are as good as their word.
     const HONEST: f64 = 4.0;
-    /// The doubt fades between these numbers of reads.
-    const FADING: [f64; 2] = [10.0, 20.0];
     let (share, most) = if kind == Kind::Snp { (0.2, 8.0) } else { (0.3, 12.0) };
-    let shallowness = ((FADING[1] - f64::from(reads)) / (FADING[1] - FADING[0])).clamp(0.0, 1.0);
-    quality - shallowness * (share * (quality - HONEST)).clamp(0.0, most)
+    quality - shallowness(reads) * (share * (quality - HONEST)).clamp(0.0, most)
+}
+
+/// The same for a site, whose deepest carrier has so few `reads`. Two of those may well have slipped alike.
+fn calibrated_for_site(quality: f64, kind: Kind, reads: u32) -> f64 {
+    /// From here on a site passes, and rightly: it is likelier true than false.
+    const PASSING: f64 = 5.0;
+    let (share, most) = if kind == Kind::Snp { (0.2, 8.0) } else { (0.5, 20.0) };
+    quality.max(0.0) - shallowness(reads) * (share * (quality - PASSING)).clamp(0.0, most)
+}
+
+/// From 1 for up to 10 `reads`, to 0 for 20 or more.
+fn shallowness(reads: u32) -> f64 {
+    (2.0 - f64::from(reads) / 10.0).clamp(0.0, 1.0)
 }
 
 /// The likelihood that lies so many decibels below 1, down to a floor.

@@ -5,7 +5,7 @@ use crate::{
 };
 
 /// Genotypes samples that have so many good reads of each allele.
-fn genotypes_of(samples: &[impl AsRef<[u32]>], ploidy: Ploidy) -> Option<Vec<String>> {
+fn called(samples: &[impl AsRef<[u32]>], ploidy: Ploidy) -> Option<Genotypes> {
     let deletions = (1..samples[0].as_ref().len() as u32).map(Allele::Deletion);
     let alleles: Vec<_> = [Allele::Reference].into_iter().chain(deletions).collect();
     let locus = Locus::new(0, Kind::Snp, alleles, b"ACGT".into());
@@ -20,7 +20,11 @@ fn genotypes_of(samples: &[impl AsRef<[u32]>], ploidy: Ploidy) -> Option<Vec<Str
     };
     let class = |reads: &[u32]| Class { reads: observe(reads), ploidy, samples: 1 };
     let classes = samples.iter().map(|reads| class(reads.as_ref())).collect();
-    let called = call(&Candidate { locus, classes, class_of: Vec::new() })?;
+    call(&Candidate { locus, classes, class_of: Vec::new() })
+}
+
+fn genotypes_of(samples: &[impl AsRef<[u32]>], ploidy: Ploidy) -> Option<Vec<String>> {
+    let called = called(samples, ploidy)?;
     let show = |call: &Call| match call.copies() {
         [] => "./.".into(),
         copies => copies.iter().map(u32::to_string).collect::<Vec<_>>().join("/"),
@@ -102,4 +106,14 @@ fn a_deep_haploid_sample_has_the_allele_of_most_of_its_reads() {
 fn a_genotype_of_few_reads_is_less_sure_than_its_likelihoods_say() {
     let cases = [(Kind::Snp, 6), (Kind::Indel, 6), (Kind::Indel, 30)];
     assert_eq!(cases.map(|(kind, reads)| calibrated(24.0, kind, reads)), [20.0, 18.0, 24.0]);
+}
+
+#[test]
+fn a_site_of_few_reads_is_less_sure_than_a_deep_one_with_the_same_likelihoods() {
+    let [shallow, deep] =
+        [[4, 3], [22, 5]].map(|reads| called(&[reads], Ploidy::Diploid).unwrap().quality);
+    assert!(shallow < deep - 3.0, "{shallow} and {deep}");
+    let cases = [(5.0, 6), (25.0, 6), (25.0, 30)];
+    let indels = cases.map(|(quality, reads)| calibrated_for_site(quality, Kind::Indel, reads));
+    assert_eq!(indels, [5.0, 15.0, 25.0]);
 }

@@ -79,24 +79,25 @@ fn indels_that_mimic_another_samples_snp_make_no_carrier_at_all() {
 
 /// The `GQ` of each SNP that a cohort gives to a sample with indels in those repeats, and that its gVCF lacks.
 fn qualities_of_mimicked_snps() -> Vec<u8> {
-    let repeat = format!("CT{}AA{}ATCTG", "AC".repeat(12), "AC".repeat(6));
-    let starts = Vec::from_iter((500..60_000).step_by(500));
+    let repeat = format!("CT{}AA{}ATCTG", "AC".repeat(17), "AC".repeat(8));
+    let starts = Vec::from_iter((500..150_000).step_by(500));
     let mut cohort =
-        Cohort::new(&[60_500], &Vec::from_iter(starts.iter().map(|&at| (at, &*repeat))));
+        Cohort::new(&[150_500], &Vec::from_iter(starts.iter().map(|&at| (at, &*repeat))));
     let left = |(number, at): (usize, &usize)| [(at + 2, 2, ""), (at + 2, 0, "ACAC")][number % 2];
     let chromosomes = [
-        ("indels", Vec::from_iter(starts.iter().map(|at| (at + 28, 4, "")))),
+        ("indels", Vec::from_iter(starts.iter().map(|at| (at + 38, 4, "")))),
         ("indels", starts.iter().enumerate().map(left).collect()),
-        ("snps", starts.iter().map(|at| (at + 27, 1, "C")).collect()),
+        ("snps", starts.iter().map(|at| (at + 37, 1, "C")).collect()),
     ];
     for (sample, edits) in chromosomes {
-        cohort.shear(sample, &cohort.chromosome(0..60_500, &edits), 15);
+        cohort.shear(sample, &cohort.chromosome(0..150_500, &edits), 15);
     }
     let records = cohort.call(Builtin, "--gvcf");
     let gvcf = cohort.records("out/samples/indels.g.vcf.gz");
     let snps = Vec::from_iter(records.iter().filter(|it| it[3].len() == 1 && it[4].len() == 1));
     assert!(snps.len() > starts.len() * 9 / 10, "{}", snps.len());
-    let is_own = |snp: &[String]| gvcf.iter().any(|it| it[1] == snp[1] && it[4] != "<NON_REF>");
+    let is_own =
+        |snp: &[String]| gvcf.iter().any(|it| it[1] == snp[1] && it[4].starts_with(&snp[4]));
     let given = snps.into_iter().filter(|it| value(it, 0, "GT").contains('1') && !is_own(it));
     given.map(|it| value(it, 0, "GQ").parse().unwrap()).collect()
 }

@@ -44,7 +44,7 @@ A baseline for each chromosome was suggested. But the baseline is local already,
 | Duplications, of 2,536 | 171 | 148 | 0 |
 | Errors among missing paralogues | | 476 | 485 |
 
-A limit of two heterozygotes a kilobase in place of three gave 485 too. The acquittal by a normal carrier costs nothing: the 60 people who share a paralogue still have one false site, and miss 18 true ones for 19.
+A limit of two heterozygotes a kilobase in place of three gave 485 too. The acquittal by a normal carrier costs nothing: the 60 people who share a paralogue still have one false site, and miss 19 true ones.
 It hears only a block's 16 witnesses, so in a larger cohort a relative who is none cannot acquit a site.
 
 ## Strays

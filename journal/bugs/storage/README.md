@@ -106,3 +106,4 @@
 - [Status 0 left a last copy in the state folder](last-copy-left-in-the-state-folder.md)
 - [One failed call delivered a folder twice](failed-sync-delivers-a-folder-twice.md)
 - [Folders that had been taken away were delivered again after a repair](taken-folder-returns-after-a-repair.md)
+- [An upgrade alone had `--overwrite` discard a campaign](upgrade-discards-work-that-listed-tmp.md)

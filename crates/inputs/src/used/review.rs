@@ -32,6 +32,8 @@ const MOST_DIFFERENCES: usize = 1000;
 pub struct Review {
     /// What rules out all the work.
     pub differences: Vec<String>,
+    /// Those of them that come of an upgrade alone, for which `--overwrite` discards nothing.
+    of_upgrade: Vec<String>,
     /// Unless the work begins with this launch, or had no table.
     variables: Option<Resumed>,
     /// The task numbers whose work it is of.
@@ -111,7 +113,8 @@ impl Review {
             self.variables.iter().flat_map(|it| &it.others).map(|name| has_another_value(name));
         let unlisted =
             self.unlisted.iter().map(|it| format!("{it} is new in a folder that tasks list"));
-        let all = self.differences.into_iter().chain(variables).chain(unlisted);
+        let all = self.differences.into_iter().filter(|it| !self.of_upgrade.contains(it));
+        let all = all.chain(variables).chain(unlisted);
         Vec::from_iter(BTreeSet::from_iter(all))
     }
 
@@ -287,7 +290,8 @@ impl Review {
         self.differences.extend(news.wanted.into_iter().take(MOST_DIFFERENCES));
         self.unlisted = news.others;
         if !is_finished {
-            self.differences.extend(self.temporary_folders.unknown(&comparer));
+            self.of_upgrade.extend(self.temporary_folders.unknown(&comparer));
+            self.differences.extend_from_slice(&self.of_upgrade);
             let (anchor, host) =
                 (Anchor::new(&spec.state), logstep_launcher::host_number(&spec.options));
             self.differences.extend(dissent::find(&anchor, &work, &comparer, None)?);

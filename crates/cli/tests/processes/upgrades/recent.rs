@@ -168,8 +168,10 @@ fn overwrite_says_why_it_leaves_a_campaign_of_another_caller_version() {
 fn tasks_that_have_listed_tmp_under_4d26361e_get_no_others_beside_them_without_the_users_word() {
     let Some(project) = Project::unpack_with_todays_build("4d26361e", "stream") else { return };
     let stream = STREAM.replace("sh map.sh", "ls /tmp/*.staged >/dev/null 2>&1; sh map.sh");
-    let said = project.sh(&format!("! {AS_BEFORE} {stream} --output listing 2>&1"));
-    assert!(said.contains("--assume-unchanged /tmp"), "{said}");
+    for option in ["", "--overwrite"] {
+        let said = project.sh(&format!("! {AS_BEFORE} {stream} --output listing {option} 2>&1"));
+        assert!(said.contains("--assume-unchanged /tmp"), "{said}");
+    }
     project.sh(&format!("{AS_BEFORE} {stream} --output listing --assume-unchanged /tmp"));
     assert_eq!(project.tasks_run("listing.state"), 4);
     assert_eq!(project.sh("cat listing/part-*"), project.sh("cat done/part-*"));

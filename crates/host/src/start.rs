@@ -160,6 +160,7 @@ pub(super) async fn listen(
 fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let workload = Arc::clone(&log_client.workload);
     let has_company = logstep_launcher::host_number(workload.options()).is_some();
+    let mut has_variables = false;
     let mut log_status = explaining_delay(workload.options().quiet, workload.state(), || {
         let state = workload.state();
         workload.output().map(|output| ownership::check_are_apart(state, output)).transpose()?;
@@ -168,6 +169,11 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         }
         let claimed = await_others(has_company, || ownership::claim_state(state))?;
         log_client.anchor.settle_on(claimed)?;
+        // They may decide whether a job has changed. A new job's folder must get its secret first.
+        if find_secret(&log_client.anchor).is_some() {
+            has_variables = true;
+            adopt_users_variables(&*workload);
+        }
         patiently(&mut log_client, has_company, |log_client| match log_client.first_look() {
             // Given the secret, it can hear from the other hosts what the log says.
             Err(error) if has_company && is_log_unusable(&error) => {
@@ -218,6 +224,9 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
             }
         })?;
     }
+    if !has_variables {
+        adopt_users_variables(&*workload);
+    }
     let shared_files = workload.job().map(|spec| spec.job.shared_files()).unwrap_or_default();
     let placement = logstep_launcher::place(
         workload.options(),
@@ -250,6 +259,20 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         table.leave(&log_client.anchor, workload.options());
     }
     Ok(Some(Findings { log_client, log_status, placement, absent, mounts, secret }))
+}
+
+/// For a job that runs the user's commands. A script has had its own since it began.
+fn adopt_users_variables(workload: &dyn Workload) {
+    let (options, state) = (workload.options(), workload.state());
+    let watching = workload.job().and_then(|it| it.job.watching());
+    let Some(names) = watching.filter(|_| options.series.is_none()).map(|it| it.variables) else {
+        return;
+    };
+    let adopt = || logstep_launcher::variables::adopt(options, state, &names);
+    // A host whose storage fails it for good is left out by what follows.
+    if let Err(error) = await_others(false, adopt) {
+        process::print_line(&format!("logstep: warning: {error:#}"));
+    }
 }
 
 /// The secret of the state folder that this host first found, even if a mount has come over that since.

@@ -19,6 +19,7 @@ mod roster;
 mod series;
 mod task;
 pub mod ulimits;
+pub mod variables;
 
 use std::{
     collections::HashSet,
@@ -84,6 +85,7 @@ pub fn once_a_host(
         None => None,
     };
     let status = host();
+    variables::withdraw();
     note_exit(status);
     local_ranks.into_iter().for_each(|others| others.dismiss(status));
     Ok(status)

@@ -73,6 +73,10 @@ impl LauncherRank {
         self.slurm_host.is_some() || OTHER_JOB.iter().any(is_named)
     }
 
+    pub fn is_of_open_mpi(&self) -> bool {
+        self.rank_variable == OPEN_MPI[0]
+    }
+
     /// The host's name, as the scheduler would want it in a hostlist.
     pub fn host_name(&self) -> String {
         self.slurm_host.clone().unwrap_or_else(super::machine_name)

@@ -6,6 +6,7 @@ use rustix::process::Signal;
 
 use crate::{
     harness::{Host, Job, MIB, data, machine, wait_until},
+    last_copy::project,
     launchers::MPIRUN,
 };
 
@@ -85,6 +86,39 @@ fn the_umask_of_mpiruns_own_host_holds_on_those_that_it_logs_in_to() {
         job.allow_all();
         job.finish([mpirun]);
         assert_eq!(job.sh("find out -printf '%m\\n' | sort -u | xargs"), modes);
+    }
+}
+
+/// Runs a `job` under a shell that has loaded a module. The other hosts have a login's variables.
+fn run_with_module(job: &Job, options: &str) -> String {
+    job.sh(r#"ip link add eth0 type veth peer name eth1; ip address add 10.88.0.1/24 dev eth0
+        ip link set eth0 up; ip link set eth1 up; mkdir -p module; echo 'echo $WORD $0' >module/nproc
+        printf '#!/bin/sh\nwhile [ "${1#-}" != "$1" ]; do shift; done; shift; PATH=${PATH#*:} exec env -u WORD sh -c "$*"\n' >here
+        chmod +x here module/nproc"#);
+    let flags = format!(
+        "--mca plm_rsh_agent {} --mca plm_rsh_no_tree_spawn 1 --mca rtc ^hwloc --bind-to none \
+         --host 10.88.0.2,localhost,10.88.0.3 --map-by ppr:1:node",
+        job.path("here").display()
+    );
+    let shell = ["sh", "-c", r#"WORD=own PATH=$PWD/module:$PATH exec "$@""#, "sh"];
+    let mpirun = Vec::from_iter(shell.into_iter().chain(MPIRUN).chain(flags.split_whitespace()));
+    let exit = job.start_under(&mpirun, options).wait();
+    exit.assert_success();
+    job.sh("! ls out.state/rendezvous/variables-*");
+    exit.stderr
+}
+
+#[test]
+fn every_host_runs_commands_with_the_variables_of_mpiruns_own() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = project().args(["--each", "n=echo $(nproc) $WORD >{out}/word"]);
+    for options in ["", "", "--overwrite"] {
+        let said = run_with_module(&job, options);
+        assert!(!said.contains("exclud"), "{said}");
+        let words = job.sh("cat out/samples/*/n/word | sed \"s|$PWD/||\"");
+        assert_eq!(words, "own module/nproc own\n".repeat(3));
     }
 }
 

@@ -11,6 +11,7 @@ use std::{
 };
 
 use logstep_api::{Context, Environment, Job, Place, Result, Use, VariableNames};
+use rustix::fs::Access;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Options, Stream, bash, look};
@@ -38,6 +39,11 @@ impl Commands {
         !self.stream.options.watch.unwatched
     }
 
+    /// Which variables may differ between hosts.
+    pub fn variable_names(&self) -> VariableNames {
+        self.stream.options.variable_names()
+    }
+
     /// See [`Job::place_of`].
     pub fn place_of(&self, path: &Path) -> Place {
         self.stream.place_of(path)
@@ -45,8 +51,7 @@ impl Commands {
 
     /// A `script`, with a checksum of each variable and exported function that it names. Their values may be secrets.
     pub fn with_its_variables(&self, script: &str) -> String {
-        let excused = self.stream.options.watch.host_var.clone();
-        let mut names = VariableNames { excused, ..<_>::default() };
+        let mut names = self.variable_names();
         bash::add_words_of(script, &mut names.words);
         let (environment, mut text) = (Environment::of_this_process(&names), script.to_owned());
         for (name, value) in names.words.iter().filter_map(|it| Some((it, environment.get(it)?))) {
@@ -64,7 +69,7 @@ impl Commands {
         let mut programs = Vec::new();
         for word in words {
             for path in folders.iter().flat_map(env::split_paths).map(|it| it.join(word)) {
-                if look::metadata(&path)?.is_some_and(|it| it.is_file()) {
+                if look::is_found(&path, Access::EXISTS)? {
                     programs.extend((self.place_of(&path) != Place::Excused).then_some(path));
                     break;
                 }

@@ -8,11 +8,19 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_io::fs::unreadable;
-use rustix::io::Errno;
+use rustix::{
+    fs::{Access, access},
+    io::Errno,
+};
 
 /// What a path leads to, if anything. It need not be a possible name.
 pub fn metadata(path: &Path) -> Result<Option<Metadata>> {
     unless_absent(fs::metadata(path), path)
+}
+
+/// Whether a search of `$PATH` finds a file here, with these `rights`. It passes over a folder that it may not enter.
+pub fn is_found(path: &Path, rights: Access) -> Result<bool> {
+    Ok(access(path, rights) != Err(Errno::ACCESS) && metadata(path)?.is_some_and(|it| it.is_file()))
 }
 
 pub fn is_folder(path: &Path) -> Result<bool> {

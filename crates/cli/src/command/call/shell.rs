@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_engine::job::{Context, Place};
+use logstep_engine::job::{Context, Place, VariableNames};
 use logstep_genomics::{Outcome, Shell};
 use logstep_stream::{Commands, Failed};
 
@@ -18,6 +18,10 @@ pub struct StreamShell(pub Commands);
 impl Shell for StreamShell {
     fn is_watched(&self) -> bool {
         self.0.are_watched()
+    }
+
+    fn variable_names(&self) -> VariableNames {
+        self.0.variable_names()
     }
 
     fn place_of(&self, path: &Path) -> Place {

@@ -21,7 +21,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_align::Genome;
-use logstep_api::{Attempt, BadGroup, Context, Emit, Place, Setting, Use, Watching};
+use logstep_api::{Attempt, BadGroup, Context, Emit, Place, Setting, Use, VariableNames, Watching};
 
 use self::{
     cores::Cores,
@@ -43,6 +43,9 @@ use crate::{
 pub trait Shell: Send + Sync {
     /// Whether they are watched and fenced.
     fn is_watched(&self) -> bool;
+
+    /// Which variables may differ between hosts.
+    fn variable_names(&self) -> VariableNames;
 
     /// See [`Job::place_of`](logstep_api::Job::place_of).
     fn place_of(&self, path: &Path) -> Place;
@@ -114,7 +117,8 @@ impl Commands {
     /// See [`Job::watching`](logstep_api::Job::watching). No variable is frozen, since a forgotten `module load` would then
     /// hold for the whole campaign.
     pub fn watching(&self) -> Watching {
-        Watching { is_watched: self.shell.is_watched(), checks_finished: true, ..<_>::default() }
+        let (is_watched, variables) = (self.shell.is_watched(), self.shell.variable_names());
+        Watching { is_watched, variables, checks_finished: true, ..<_>::default() }
     }
 
     /// See [`Job::uncompared`](logstep_api::Job::uncompared). The job's table lacks those, and the uses of reused results. So

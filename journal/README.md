@@ -65,6 +65,7 @@ a MooseFS file server on one machine.
 - [Watching users' jobs](watching-jobs.md): a tracer and one table of paths, in place of guesses from a command's text.
 - [Tasks' files](tasks-files.md): a folder for each attempt, whose files travel as pairs.
 - [One command for each key](reduce-each.md): who starts it, what it reads, and why each has folders of its own.
+- [Failed writes](failed-writes.md): seeing how each write to a task's files ends, without slowing pipelines down.
 - [The fence](fence.md): refusing tasks' changes, in place of tracking them.
 - [Marking pipelines](marking-pipelines.md): redirections that do nothing tell the tracer which failures a command deals with.
 - [What a Python job uses](python-scripts.md): the script under watch, and one host that writes.

@@ -2,6 +2,7 @@
 
 A worker is killed with all of them at the end of its step. So a call counts only once they have
 ended. If that takes long, it fails. Only pools without work, and daemons, may stay for later calls.
+A daemon that works on the call's files is awaited like any other, unless it waits for more work.
 """
 
 from __future__ import annotations
@@ -14,7 +15,8 @@ import threading
 import time
 import traceback
 from contextlib import suppress
-from pathlib import Path
+from pathlib import Path, PurePath
+from types import FrameType
 from typing import Any
 
 from ._errors import JobFailed, warn
@@ -24,6 +26,8 @@ _POLL_SECONDS = 0.01
 # Linux no longer enforces this limit. Set to a worker's id, it marks all its descendants, even
 # orphans in sessions of their own. To adopt those would show them to a function's `os.wait()`.
 _RLIMIT_LOCKS = 10
+# With an id after it, the watcher has this be there if that has written in `logstep.out()`.
+_HAS_WRITTEN = "/.logstep/has-written "
 # The helpers that pools start once: each one's module, its variable, and the attribute with its id.
 _HELPERS = [
     ("multiprocessing.resource_tracker", "_resource_tracker", "_pid"),
@@ -49,11 +53,16 @@ class LeftRunning:
         if event == "os.kill" and arguments[1] in (signal.SIGKILL, signal.SIGTERM):
             self._given_up.update(_with_descendants(_children_of(arguments[0])))
 
-    def wait(self) -> None:
-        """After each call. It counts its looks, so that a pause of the host costs no patience."""
+    def wait(self, out: Path | None) -> None:
+        """After each call, with the folder for its files if it may have used that.
+
+        It counts its looks, so that a pause of the host costs no patience.
+        """
         self._wait_for_pools()
         looks = 0
-        while work := _unfinished_thread() or self._unfinished_program():
+        while work := (
+            _unfinished_thread() or self._unfinished_program() or (out and _writing_daemon(out))
+        ):
             if (looks := looks + 1) * _POLL_SECONDS > _WAIT_SECONDS:
                 raise JobFailed(
                     f"a function has started {work}, and that would be killed with the worker: "
@@ -121,6 +130,40 @@ def _unfinished_thread() -> str | None:
             if any(isinstance(it, dict) and it for it in getattr(thread, "_args", ())):
                 return "work in a multiprocessing.Pool"
     return None
+
+
+def _writing_daemon(out: Path) -> str | None:
+    frames = sys._current_frames()
+    for thread in threading.enumerate():
+        if thread.daemon and (top := frames.get(thread.ident or 0)):
+            stack = [it for it, _ in traceback.walk_stack(top)]
+            if thread is threading.current_thread() or _awaits_work(stack):
+                continue
+            held = (it for frame in stack for it in list(frame.f_locals.values()))
+            if _has_written(thread.native_id) or any(_lies_in(out, it) for it in held):
+                return f"the daemon thread {thread.name}, which works in logstep.out()"
+    for child in _multiprocessings_children():
+        is_own_daemon = child.daemon and "PoolWorker" not in child.name
+        if is_own_daemon and _has_written(child.pid) and child.is_alive():
+            return f"the process {child.name}, which works in logstep.out()"
+    return None
+
+
+def _awaits_work(stack: list[FrameType]) -> bool:
+    """Whether a thread is a pool's, whose work is known otherwise, or waits for a queue."""
+    modules = {it.f_globals.get("__name__") for it in stack}
+    names = [it.f_code.co_name for it in stack[:2]]
+    is_at_queue = "queue" in modules and names == ["wait", "get"]
+    return is_at_queue or bool(modules & {"multiprocessing.pool", "concurrent.futures.thread"})
+
+
+def _has_written(thread: int | None) -> bool:
+    return os.access(f"{_HAS_WRITTEN}{thread}", os.F_OK)
+
+
+def _lies_in(folder: Path, value: object) -> bool:
+    # A proxy may run any code for `isinstance`.
+    return issubclass(type(value), (str, PurePath)) and str(value).startswith(str(folder))
 
 
 def _may_stay() -> set[int]:

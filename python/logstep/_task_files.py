@@ -68,6 +68,11 @@ def begin_item() -> None:
         _Call.may_be_used, os.environ["LOGSTEP_OUT"] = False, str(own)
 
 
+def folder_in_use() -> Path | None:
+    """The call's own, unless nothing can have used it."""
+    return _Call.folders[0] if _Call.may_be_used or len(_Call.folders) > 1 else None
+
+
 def end_call() -> None:
     """Once all its work has ended. Moves its items' files together."""
     first, *others = _Call.folders

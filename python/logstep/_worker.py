@@ -113,7 +113,7 @@ def serve(
                 if task is None and time.monotonic() > flushed + _FLUSH_SECONDS:
                     out.flush()
                     flushed = time.monotonic()
-            left_running.wait()
+            left_running.wait(_task_files.folder_in_use())
             watch.check(partial(draws.look, task))
             _task_files.end_call()
             files.check()

@@ -6,9 +6,20 @@ import pytest
 
 SCRIPT = """
     import concurrent.futures as futures, ctypes, joblib, multiprocessing, subprocess, threading
+    import queue, resource
     def save(seconds):
         time.sleep(seconds)
         with open(logstep.out() / "made", "w") as file: file.write("whole")
+    def add(path=None, seconds=0):
+        time.sleep(seconds)
+        for letter in "whole":
+            with open(path or FILE(), "a") as file: file.write(letter)
+            del file
+            time.sleep(0.3)
+    def begun():
+        while not FILE().exists(): time.sleep(0.01)
+    def serve(paths):
+        while True: paths.get().write_text("whole"), paths.task_done()
     IN_A_THREAD = (
         "import os, threading; threading.Thread(target=lambda: "
         "(print(flush=True), sum(range(10**7 * 3)), "
@@ -44,6 +55,9 @@ SCRIPT = """
         "multiprocessing.Process(target=save, args=[2]).start()",
         "kept(multiprocessing.Pool, 1).apply_async(save, [2])",
         "threading.Timer(0, save, [2]).start()",
+        "threading.Thread(target=add, args=[FILE(), 2], daemon=True).start()",
+        "threading.Thread(target=add, daemon=True).start(), begun()",
+        "multiprocessing.Process(target=add, daemon=True).start(), begun()",
         "kept(futures.ThreadPoolExecutor, 1).submit(save, 2)",
         "kept(futures.ProcessPoolExecutor, 1).submit(save, 2)",
         "kept(futures.ProcessPoolExecutor, 1).submit(abs, 1).add_done_callback(lambda _: save(2))",
@@ -72,6 +86,7 @@ def test_so_is_that_of_a_process_which_a_fork_server_starts_in_a_later_call(run)
     "work, name",
     [
         ("threading.Thread(target=save, args=[600], name='saver').start()", "the thread saver"),
+        ("threading.Thread(target=add, args=[FILE(), 600], daemon=True).start()", "daemon thread"),
         ("sh('sleep 600 >$LOGSTEP_OUT/made')", "sleep 600"),
         ("sh('sleep 600; printf whole >$LOGSTEP_OUT/made')", "sleep 600"),
         ("multiprocessing.Process(target=save, args=[600]).start()", "job.py"),
@@ -108,7 +123,19 @@ def test_what_a_killed_program_leaves_behind_has_been_given_up(run):
         "kept(multiprocessing.get_context('spawn').Pool, 1).map(abs, [n])",
         "multiprocessing.Process(target=os.system, args=['sleep 600'], daemon=True).start()",
         "threading.Thread(target=save, args=[600], daemon=True).start()",
+        "FILE().touch(), threading.Thread(target=time.sleep, args=[600], daemon=True).start()",
+        "kept(multiprocessing.Pool, 1).apply(save, [0])",
+        "threading.Thread(target=serve, args=[paths := queue.Queue()], daemon=True).start(), "
+        "paths.put(FILE()), paths.join()",
     ],
 )
 def test_idle_pools_and_daemons_may_stay(run, work):
     run(SCRIPT.format(work))
+
+
+def test_a_write_that_fails_fails_its_task_though_the_function_goes_on(run):
+    work = (
+        "resource.setrlimit(resource.RLIMIT_FSIZE, (1000, -1)), "
+        "os.write(made := os.open(FILE(), os.O_CREAT | os.O_WRONLY), bytes(2000)), os.close(made)"
+    )
+    assert "could not write" in run(SCRIPT.format(work), status=1)

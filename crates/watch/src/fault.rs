@@ -1,6 +1,8 @@
 //! Why the work of some processes does not count.
 
-use std::{os::unix::process::ExitStatusExt, process::ExitStatus};
+use std::{io, os::unix::process::ExitStatusExt, path::PathBuf, process::ExitStatus};
+
+use logstep_api::{Killed, Unwritable};
 
 /// Something that has happened to a watched process, at any depth.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -37,6 +39,29 @@ pub enum Fault {
         /// How it ended.
         status: ExitStatus,
     },
+    /// A background job that has written a file has failed, and the command has not asked how it went.
+    #[error(
+        "`{program}` has written a file and failed in the background, {status}. To deal with that \
+         yourself, `wait` for it by its id, as in `wait $! || ...`"
+    )]
+    Background {
+        /// Its name.
+        program: String,
+        /// How it ended.
+        status: ExitStatus,
+    },
+    /// Storage has failed a write to one of the attempt's own files, whether or not the program has noticed.
+    #[error("`{program}` could not write {}: {}", path.display(), io::Error::from_raw_os_error(*errno))]
+    Unwritten {
+        /// Its name.
+        program: String,
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        errno: i32,
+        /// Whether that is on the job's storage, and not in the host's own folders.
+        is_shared: bool,
+    },
     /// It has tried to change something outside its own folders, and has been kept from that.
     #[error("`{program}` {refusal}")]
     Fenced {
@@ -57,9 +82,20 @@ pub enum Fault {
 }
 
 impl Fault {
-    /// Whether somebody has ended a process as `kill` does, so that nothing need be wrong with its work.
-    pub fn is_kill(&self) -> bool {
-        use libc::{SIGKILL, SIGTERM};
-        matches!(self, Self::Signalled { signal: SIGKILL | SIGTERM, .. })
+    /// Makes the `error` of a call that has met this one that the engine holds against the right thing. A kill from
+    /// outside says nothing of the call, and the job's storage is waited for, as after the engine's own writes.
+    pub fn attribute(&self, error: anyhow::Error) -> anyhow::Error {
+        match self {
+            Self::Signalled { signal: libc::SIGKILL | libc::SIGTERM, .. } => {
+                Killed(format!("{error:#}")).into()
+            }
+            Self::Unwritten { path, errno, is_shared: true, .. } if *errno != libc::EFBIG => {
+                let folder = path.parent().unwrap_or(path).to_owned();
+                anyhow::Error::new(io::Error::from_raw_os_error(*errno))
+                    .context(Unwritable(folder))
+                    .context(format!("{error:#}"))
+            }
+            _ => error,
+        }
     }
 }

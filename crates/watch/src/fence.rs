@@ -23,7 +23,8 @@ use rustix::{
     io::Errno,
 };
 
-use self::{claims::Claims, resolve::resolve};
+use self::claims::Claims;
+pub use self::resolve::resolve;
 use crate::{
     Gate,
     folders::{Folders, Kind, is_folder_of_caches},
@@ -54,12 +55,16 @@ pub struct Request<'a> {
 pub enum Ruling {
     /// It goes on, and acts on nothing that is compared.
     Free,
+    /// The same for this real path, which is the attempt's own.
+    Own(PathBuf),
     /// It goes on, and changes something under `--host-path`.
     HasEffect,
     /// It goes on, and only uses this.
     Uses(Named, Access),
     /// It fails with this error, which its program may well expect.
     Declined(Errno),
+    /// It fails to open this real path for an update. Unless its process then reads that, the task fails with these words.
+    Deferred(PathBuf, String),
     /// It fails, and so does the task. The words follow the program's name.
     Refused(String),
 }
@@ -144,6 +149,13 @@ impl Fence {
         Some(format!("It could open {} only for reading. {}", self.shown(path), self.remedy(path)))
     }
 
+    /// Whether a real path lies in the folder for the attempt's files.
+    pub fn publishes(&self, real: &Path) -> bool {
+        let is_named_so = |it: &Attempt| real.starts_with(it.folders.name_of_out());
+        self.out().is_some_and(|out| real.starts_with(out))
+            || self.attempt.as_ref().is_some_and(is_named_so)
+    }
+
     /// Whether the processes have made a real path, or a folder that holds it.
     pub fn owns(&self, real: &Path) -> bool {
         self.out().is_some_and(|out| real.starts_with(out))
@@ -173,7 +185,7 @@ impl Fence {
             if matches!(access, Access::Unlink | Access::Name { present: Some(_), .. }) {
                 self.claims.note_removal(&real);
             }
-            return Ok(Ruling::Free);
+            return Ok(Ruling::Own(real));
         }
         let top = self.folders.name_in_common_folder(&real);
         if let Some(top) = top.filter(|_| access != Access::LookAtLink)
@@ -220,13 +232,16 @@ impl Fence {
                 Ruling::Free
             }
             _ if entry.is_none() && top == Some(&real) => match self.claims.claim(&real)? {
-                None => Ruling::Free,
+                None => Ruling::Own(real),
                 Some(refusal) => self.refuse_anothers(&real, &refusal),
             },
             // SQLite and its like then open it for reading.
             _ if change == Change::Update => {
-                self.declined = Some(real);
-                Ruling::Declined(Errno::ROFS)
+                self.declined = Some(real.clone());
+                match self.refuse(&real, request, true) {
+                    Ruling::Refused(refusal) => Ruling::Deferred(real, refusal),
+                    declined => declined,
+                }
             }
             _ => self.refuse(&real, request, entry.is_some()),
         })

@@ -44,7 +44,7 @@ pub use crate::{
     fence::Wording,
     folders::{Folders, is_database},
     interim::Interim,
-    mark::{Fate, Mark, Marker, Role},
+    mark::{Background, Fate, Mark, Marker, Role},
     paths::observer::{Act, Observer, Touch, interrupt},
 };
 use crate::{fence::Fence, paths::Paths, tree::Tree};
@@ -59,6 +59,13 @@ pub const SHELL: &str = "/.logstep/shell";
 /// Such a shell looks for a path that starts with this, to say that a command has failed and that nothing
 /// tests its status. It goes on with `$? ${#PIPESTATUS[@]} ${BASH_COMMAND:0:2}`.
 pub const STATUSES: &str = "/.logstep/statuses ";
+
+/// It looks for this, followed by an argument of `wait`, to say that the command gets the status of that job.
+pub const AWAITED: &str = "/.logstep/awaited ";
+
+/// To `access`, this path with the id of a thread or a process after it is there if that has changed something in the
+/// folder for the attempt's files.
+pub const HAS_WRITTEN: &str = "/.logstep/has-written ";
 
 /// A shell reads the text for an `eval` by this name of its descriptor 47, and gets it with marks. The descriptor
 /// holds a line of `#` and the last status, and then the text between two spaces, and a line end.
@@ -249,6 +256,7 @@ impl Watcher {
 
     /// Says that fenced processes now work for an attempt of this call, and may write in its folders.
     pub fn begin_attempt(&self, cx: &Context) -> Result<()> {
+        self.tree.state().writers.clear();
         self.tree.fence().map_or(Ok(()), |mut fence| fence.begin_attempt(cx))
     }
 
@@ -273,8 +281,15 @@ impl Watcher {
         self.tree.end_attempt();
     }
 
+    /// Says that the attempt's work is done. Whatever its processes have failed to make up for is now a [`Fault`].
+    pub fn conclude(&self) {
+        let first = self.tree.state().doubts.pop_first();
+        first.into_iter().for_each(|(_, fault)| self.tree.note_fault(fault));
+    }
+
     /// What an attempt has used, unless it does not count. It may wait for storage.
     pub fn take(&self) -> Result<Vec<Use>> {
+        self.conclude();
         self.fault().map_or(Ok(()), Err)?;
         let uses = self.take_uses()?;
         self.tree.handle_success().map(|()| uses)

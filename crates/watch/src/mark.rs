@@ -76,6 +76,30 @@ impl fmt::Display for Mark {
     }
 }
 
+/// Marks a command whose failure is that of a job in the background. It displays as one such redirection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Background {
+    /// Whether `&&` or `||` joins others to it.
+    pub is_one_of_several: bool,
+}
+
+impl Background {
+    fn descriptor(self) -> i32 {
+        SECOND_DESCRIPTOR + 40 + i32::from(self.is_one_of_several)
+    }
+
+    pub(crate) fn of(descriptor: i32) -> Option<Self> {
+        let all = [false, true].map(|is_one_of_several| Self { is_one_of_several });
+        all.into_iter().find(|it| it.descriptor() == descriptor)
+    }
+}
+
+impl fmt::Display for Background {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, " {}>&- ", self.descriptor())
+    }
+}
+
 /// That of a marked command. Only one that has no process of its own is seen to end.
 pub(crate) enum Border {
     Start(Role),

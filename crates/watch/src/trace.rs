@@ -2,8 +2,10 @@
 
 mod calls;
 mod fencing;
+mod filters;
 mod habits;
 mod interpreters;
+mod jobs;
 mod last_status;
 mod limits;
 mod listing;
@@ -12,6 +14,7 @@ mod pipelines;
 mod signals;
 mod sourcing;
 mod tracee;
+mod writes;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -30,22 +33,24 @@ use logstep_io::process::Exit;
 use self::{
     calls::{Call, Target},
     habits::Habits,
+    jobs::Jobs,
     listing::Listing,
     mounts::Container,
     pipelines::Pipelines,
     signals::Signals,
-    tracee::{Answer, Pending, Stop, Tracee},
+    tracee::{Pending, Stop, Tracee},
+    writes::{Awaited, Coverage},
 };
 use crate::{
-    EVALUATED, Fault, RELEASE, Role, SHELL, STATUSES, Touch,
-    mark::{Border, Nesting},
+    AWAITED, EVALUATED, Fault, HAS_WRITTEN, RELEASE, Role, SHELL, STATUSES, Touch,
+    mark::{Background, Border, Nesting},
     paths::{Access, Heed, Named, Trouble},
     tree::Tree,
 };
 
 /// Attaches to a process, reports how that went, and follows it until all its descendants have ended.
 pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
-    if let Err(error) = Tracee(first).seize(&calls::filter()) {
+    if let Err(error) = Tracee(first).seize(&filters::basic()) {
         let why = format!(
             "ptrace or seccomp is refused ({error}), as under a debugger, in some containers, or if \
              kernel.yama.ptrace_scope is 2 or 3"
@@ -58,12 +63,13 @@ pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
         tree,
         threads: HashMap::new(),
         early: HashSet::new(),
-        answers: HashMap::new(),
+        awaited: HashMap::new(),
         has_begun: false,
         oom_kills: logstep_io::process::oom_kills(),
         kernels_reason: None,
         signals: Signals::default(),
         pipelines: Pipelines::default(),
+        jobs: Jobs::default(),
     };
     let (process, program) = (Tracee(first).process_and_parent().0, Tracee(first).name().into());
     tracer.add(
@@ -84,8 +90,8 @@ struct Tracer<'a> {
     threads: HashMap<i32, Thread>,
     /// Threads that have been met before their parents have told of them.
     early: HashSet<i32>,
-    /// For the threads that are in a call which has taken the place of their own.
-    answers: HashMap<i32, Answer>,
+    /// By their threads.
+    awaited: HashMap<i32, Awaited>,
     /// Whether a shell has [begun](SHELL) the command's own text.
     has_begun: bool,
     /// As of when the watching began.
@@ -94,6 +100,7 @@ struct Tracer<'a> {
     kernels_reason: Option<&'static str>,
     signals: Signals,
     pipelines: Pipelines,
+    jobs: Jobs,
 }
 
 #[derive(Clone, Default)]
@@ -106,6 +113,7 @@ struct Thread {
     /// Whether a paused thread has started it.
     is_of_a_pause: bool,
     habits: Habits,
+    coverage: Coverage,
     /// Its last calls are those with which an import comes to list this folder.
     importing_from: Option<PathBuf>,
     listing: Option<Rc<Listing>>,
@@ -146,21 +154,17 @@ impl Tracer<'_> {
                 if process == tracee.0 { self.starter_of(tracee, parent) } else { process };
             self.add_child(tracee.0, parent, process);
         }
-        let answer = self.answers.remove(&tracee.0);
         match stop {
             Stop::Ended(status) => return self.handle_end(tracee, status),
             Stop::JobControl => return tracee.stay_stopped(),
             Stop::Signal(signal) => {
                 self.handle_signal(tracee, signal);
-                return tracee.resume(signal);
+                return self.resume(tracee, signal);
             }
-            Stop::Call => {
-                self.handle_call(tracee);
-                if self.answers.contains_key(&tracee.0) {
-                    return tracee.resume_to_edge();
-                }
-            }
-            Stop::Edge => answer.into_iter().for_each(|it| tracee.give(it)),
+            // The call that installs a filter is stopped like the program's own.
+            Stop::Call if matches!(self.awaited.get(&tracee.0), Some(Awaited::Filter(..))) => {}
+            Stop::Call => self.handle_call(tracee),
+            Stop::Edge => self.handle_edge(tracee),
             Stop::Started { child, may_be_thread } if !self.early.remove(&child) => {
                 let process =
                     if may_be_thread { Tracee(child).process_and_parent().0 } else { child };
@@ -169,7 +173,26 @@ impl Tracer<'_> {
             Stop::Executed { by } => self.handle_exec(tracee, by),
             Stop::Started { .. } | Stop::Other => {}
         }
-        tracee.resume(0);
+        self.resume(tracee, 0);
+    }
+
+    fn resume(&self, tracee: Tracee, signal: i32) {
+        let is_due = self.threads.get(&tracee.0).is_some_and(|it| it.coverage == Coverage::Due);
+        match is_due || self.awaited.contains_key(&tracee.0) {
+            true => tracee.resume_to_edge(signal),
+            false => tracee.resume(signal),
+        }
+    }
+
+    fn handle_edge(&mut self, tracee: Tracee) {
+        match (tracee.result(), self.awaited.remove(&tracee.0)) {
+            (Some(result), Some(awaited)) => self.handle_result(tracee, awaited, result),
+            (None, Some(awaited)) => drop(self.awaited.insert(tracee.0, awaited)),
+            (None, None) if self.threads[&tracee.0].coverage == Coverage::Due => {
+                self.cover(tracee);
+            }
+            _ => {}
+        }
     }
 
     /// The thread of a `parent` process that has started a `child`, where a pause makes that matter.
@@ -203,12 +226,21 @@ impl Tracer<'_> {
 
     fn forget(&mut self, id: i32) {
         self.threads.remove(&id);
+        self.awaited.remove(&id);
         self.signals.forget(id);
-        self.tree.update(|state| _ = state.threads.remove(&id));
+        self.tree.update(|state| {
+            state.threads.remove(&id);
+            state.writers.remove(&id);
+        });
     }
 
     fn handle_call(&mut self, tracee: Tracee) {
         let Some((number, arguments)) = tracee.call() else { return };
+        // A call that has ended in `ENOSYS` has seemed not to have begun.
+        self.awaited.remove(&tracee.0);
+        if number.is_some_and(|it| self.watch_writes(tracee, it, arguments)) {
+            return;
+        }
         let Thread { process, is_shell, .. } = self.threads[&tracee.0];
         let noted = match calls::decode(tracee, number, arguments) {
             Call::Paths(targets) => {
@@ -255,6 +287,7 @@ impl Tracer<'_> {
                 self.tree.note_fault(Fault::Storage(format!("{error:#}")))
             }
             Err(Trouble::Refused(error)) => {
+                self.awaited.remove(&tracee.0);
                 tracee.fail_call(error.raw_os_error().unwrap_or_else(|| {
                     self.tree.note_fault(Fault::Storage(error.to_string()));
                     libc::EIO
@@ -269,7 +302,14 @@ impl Tracer<'_> {
     }
 
     fn handle_mark(&mut self, tracee: Tracee, descriptor: i32) {
-        let Some(Thread { nesting, .. }) = self.threads.get_mut(&tracee.0) else { return };
+        let Some(Thread { nesting, is_shell, .. }) = self.threads.get_mut(&tracee.0) else {
+            return;
+        };
+        if let Some(Background { is_one_of_several }) = Background::of(descriptor) {
+            let parent = self.signals.parent_of(tracee.0).filter(|_| is_one_of_several);
+            // No other shell says what it waits for.
+            return is_shell.then(|| self.jobs.handle_start(tracee.0, parent)).unwrap_or(());
+        }
         match nesting.handle_close(descriptor).filter(|_| self.has_begun) {
             Some(Border::Start(Role::EarlyStage)) => self.pipelines.handle_early_stage(tracee),
             Some(Border::Start(Role::LastStage)) => {
@@ -319,6 +359,16 @@ impl Tracer<'_> {
             let statuses = String::from_utf8_lossy(statuses);
             self.pipelines.judge_last_stage(tracee, &statuses);
             self.report_failed_stage();
+            return Ok(());
+        }
+        if let Some(argument) = name.strip_prefix(AWAITED.as_bytes()) {
+            self.jobs.handle_wait(&String::from_utf8_lossy(argument), &mut self.tree.state());
+            return Ok(());
+        }
+        if let Some(id) = name.strip_prefix(HAS_WRITTEN.as_bytes()) {
+            let id = String::from_utf8_lossy(id).parse().unwrap_or(0);
+            let has_written = self.tree.state().writers.get(&id) == Some(&true);
+            tracee.fail_call(if has_written { 0 } else { libc::ENOENT });
             return Ok(());
         }
         if name == EVALUATED.as_bytes()
@@ -452,8 +502,10 @@ impl Tracer<'_> {
     /// The thread that has run a program takes the id of its process.
     fn handle_exec(&mut self, tracee: Tracee, by: i32) {
         let is_of_a_pause = self.threads.get(&by).is_some_and(|it| it.is_of_a_pause);
+        let coverage = self.threads[&tracee.0].coverage;
         if by != tracee.0 {
             self.forget(by);
+            self.awaited.remove(&tracee.0);
         }
         let container = Container::of(tracee).unwrap_or_else(|error| {
             if error.kind() == io::ErrorKind::PermissionDenied {
@@ -470,6 +522,8 @@ impl Tracer<'_> {
             tracee.0,
             Thread { process: tracee.0, program, container, is_of_a_pause, ..Thread::default() },
         );
+        let coverage = self.coverage_after_exec(tracee, coverage);
+        self.threads.entry(tracee.0).and_modify(|it| it.coverage = coverage);
         self.note_program(tracee);
     }
 
@@ -559,12 +613,18 @@ impl Tracer<'_> {
         if process == tracee.0 {
             let program = program.to_string();
             let is_meant = self.signals.was_ended_by_task(process, status);
-            self.pipelines.handle_end(
+            let says_no = self.pipelines.handle_end(
                 (process, self.signals.parent_of(process)),
                 &program,
                 status,
                 is_meant,
             );
+            // Whether SIGPIPE is a fault is decided below.
+            let is_excused = says_no
+                || status.signal() == Some(libc::SIGPIPE)
+                || self.signals.was_told_to_end(process);
+            let failure = (!status.success() && !is_excused).then_some(status);
+            self.jobs.handle_end(process, &program, failure, &mut self.tree.state());
             match status.signal().filter(|&signal| self.signals.is_fault(process, signal)) {
                 Some(signal @ libc::SIGKILL) if !self.signals.has_killed_itself(process) => {
                     self.tree.note_fault(match self.kernels_reason {

@@ -1,7 +1,7 @@
 //! What the tracer's thread shares with those who ask about its processes.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ffi::OsString,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -38,11 +38,26 @@ pub struct State {
     /// That of the first process.
     pub status: Option<ExitStatus>,
     pub fault: Option<Fault>,
+    /// What becomes that at the end of the attempt, unless it has been withdrawn.
+    pub doubts: BTreeMap<Doubt, Fault>,
+    /// The threads and processes that have written the attempt's own files, each with whether one is to be published.
+    pub writers: HashMap<i32, bool>,
     pub may_miss_signals: bool,
     pub has_met_tracer: bool,
     /// See [`Watcher::kill_if_repeatable`](crate::Watcher::kill_if_repeatable).
     pub is_unrepeatable: bool,
     is_killed: bool,
+}
+
+/// Something that the processes may yet make up for.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// A write to this file has taken only some of its bytes. The next may take the rest.
+    ShortWrite(PathBuf),
+    /// This process could not open this file for an update. It may be content to read it.
+    Update(i32, PathBuf),
+    /// A background job with one of these ids has failed. The command may ask for its status.
+    Job([i32; 2]),
 }
 
 impl Tree {

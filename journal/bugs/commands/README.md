@@ -2,6 +2,7 @@
 
 - [`--each` kept the results of an old tool, or of an old pattern](each-keeps-outdated-results.md)
 - [A cut gVCF was refused for ever](refused-gvcf-is-never-made-again.md)
+- [A closed folder on `$PATH` refused every `--each`](closed-folder-on-path.md)
 - [A program that is killed to the left of `&&` loses its lines](jobs-02-failure-before-and.md)
 - [An edit to a script left the old output in place](jobs-04-stale-scripts.md)
 - [With no fault, a second attempt truncated a Python task's file](jobs-05-second-attempt-truncates-file.md)
@@ -13,6 +14,7 @@
 - [Two files with no newline changed places unnoticed](jobs-17-swapped-files.md)
 - [A program in the background held its task for as long as it lived](jobs-18-daemon-holds-the-task.md)
 - [Slurm hosts that share a machine made one vote](jobs-27-hosts-of-one-name.md)
+- [Under `mpirun`, `--each` ran another program than the user's](mpirun-runs-a-logins-programs.md)
 - [The thread that starts commands lost signals, and had its children killed](new-output-starter-loses-signals-and-kills-children.md)
 - [A function from `$BASH_ENV` was not the one that bash would have run](new-stream-bash-env-function-replaced.md)
 - [A `$BASH_ENV` that redirected stderr hid failed stages, and hung `eval`](new-stream-bash-env-redirects-stderr.md)
@@ -71,4 +73,8 @@
 - [A link in a `#!` line, and six rare calls, hid a file from the tracer](used-untraced-ways-to-a-file.md)
 - [A resume of 0.1.0's work mixed versions that 0.1.0 refused](used-upgrade-mixes-versions.md)
 - [`--assume-unchanged` had to be repeated until a launch saved something](used-word-lapses.md)
+- [A background job or a daemon left half a file](watch-background-job-leaves-half-a-file.md)
+- [A file whose write had failed was published](watch-failed-write-is-published.md)
 - [A kill between the tracer's look and its wait was put down to an outsider](watch-kill-between-look-and-wait.md)
+- [Before Linux 4.8, tasks listed different names in `/tmp`](watch-old-kernel-order-of-stops.md)
+- [A write through a read-write open was lost](watch-update-is-lost.md)

@@ -110,6 +110,8 @@ const CHANGES: &[[&str; 3]] = &[
     [TABLE, "(sleep 0.3; echo x >>table) >/dev/null 2>&1 &", "data/table"],
     [TABLE, "python3 -c 'open(\"table\", \"a+\")'; true", "data/table"],
     [TABLE, "python3 -c 'open(\"table\", \"r+\").write(\"x\")'", "could open data/table only for reading"],
+    [TABLE, "python3 -c 'open(\"table\", \"r+\").write(\"x\")'; cat table", "`python3` may not change data/table"],
+    [TABLE, "echo x 1<>table; true", "may not change data/table"],
     [DATABASE, "sqlite3 db 'insert into t values(2)'", "could open data/db only for reading"],
     ["sqlite3 db 'pragma journal_mode=wal; create table t(x)'", "sqlite3 db 'select * from t'", "immutable=1"],
     [r"printf '>c\nACGT\n' >ref.fa", "samtools faidx ref.fa c:1-2", "data/ref.fa.fai"],

@@ -34,6 +34,7 @@ mod each;
 mod edited_outputs;
 mod edits;
 mod examples;
+mod failed_writes;
 mod faults;
 mod fence;
 mod file_sweep;

@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, anyhow, ensure};
-use logstep_api::{Context, CpuWatch, FullDisk, Killed, Pairs, Stint, TaskFolders, TaskId};
+use logstep_api::{Context, CpuWatch, FullDisk, Pairs, Stint, TaskFolders, TaskId};
 use logstep_io::{
     fs::{TempFolder, if_present},
     sync::Mutex,
@@ -168,10 +168,10 @@ impl Workers {
         match retires {
             Ok(retires) if retires || cx.is_trial() => {}
             Ok(_) => self.idle.lock().push(worker),
-            Err(error) if fault(&worker).is_some_and(|it| it.is_kill()) => {
-                return Err(Killed(format!("{error:#}")).into());
-            }
-            Err(error) => return Err(error),
+            Err(error) => match fault(&worker) {
+                Some(fault) => return Err(fault.attribute(error)),
+                None => return Err(error),
+            },
         }
         Ok(())
     }

@@ -14,11 +14,8 @@ use std::{
 
 use anyhow::{Result, bail};
 use logstep_api::Context;
-use logstep_watch::{Folders, SHELL, STATUSES};
-use rustix::{
-    fs::{Access, access},
-    io::Errno,
-};
+use logstep_watch::{AWAITED, Folders, SHELL, STATUSES};
+use rustix::fs::Access;
 
 use crate::{
     Options,
@@ -103,15 +100,16 @@ impl Bash {
 
     /// Has the watcher judge this shell's pipelines. A trap tells it of last stages that have no mark or
     /// no process. Subshells do not inherit that, or bash would not run their last commands in their place.
+    /// A function tells it which jobs the command waits for by name.
     fn prologue(&self) -> String {
         let words = "$? ${#PIPESTATUS[@]} ${BASH_COMMAND:0:2}";
         let trap = format!(r#"builtin trap '[[ ! -e "{STATUSES}{words}" ]]' ERR"#);
-        match self.start_up {
-            None => format!("[[ ! -e {SHELL} ]]; {trap}; "),
-            Some(_) => {
-                format!("[[ ! -e {SHELL} ]]; [[ $(builtin trap -p ERR) ]] || {{ {trap}; }}; ")
-            }
-        }
+        let trap = match self.start_up {
+            None => trap,
+            Some(_) => format!("[[ $(builtin trap -p ERR) ]] || {{ {trap}; }}"),
+        };
+        let tell = format!(r#"local job_; for job_; do [[ ! -e "{AWAITED}$job_" ]]; done"#);
+        format!(r#"[[ ! -e {SHELL} ]]; {trap}; wait() {{ {tell}; builtin wait "$@"; }}; "#)
     }
 }
 
@@ -123,9 +121,7 @@ fn unwatched_prologue() -> String {
 
 fn find_bash(path: &OsStr) -> Result<PathBuf> {
     for program in env::split_paths(path).map(|folder| folder.join("./bash")) {
-        if access(&program, Access::EXEC_OK) != Err(Errno::ACCESS)
-            && look::metadata(&program)?.is_some_and(|it| it.is_file())
-        {
+        if look::is_found(&program, Access::EXEC_OK)? {
             return Ok(program);
         }
     }

@@ -3,7 +3,7 @@
 //! A last stage that has none, as in the text that `source` takes from a pipe, must succeed. So whatever is
 //! not understood here can only make the watcher stricter.
 
-use logstep_watch::{EVALUATED, Fate, Mark, Role};
+use logstep_watch::{Background, EVALUATED, Fate, Mark, Role};
 
 use crate::syntax::{Command, Kind, List, Place, Script, Span, Statement, Substitution, unquoted};
 
@@ -119,6 +119,13 @@ impl Marker<'_> {
                     false => fates,
                 };
                 let Some((last, early)) = pipeline.stages.split_last() else { continue };
+                if statement.is_background
+                    && !pipeline.is_tested
+                    && !matches!(last.kind, Kind::Function(_))
+                {
+                    let mark = Background { is_one_of_several: statement.pipelines.len() > 1 };
+                    self.add_code(last.before_redirections, mark.to_string());
+                }
                 for stage in early {
                     self.add(stage, Role::EarlyStage, Fates::DROPPED);
                     self.command(stage, fates.of_other());

@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_api::{Context, CpuWatch, Killed, TaskId, Use};
+use logstep_api::{Context, CpuWatch, TaskId, Use};
 use logstep_io::process::{has_had_stop_signal, spawn};
 use logstep_watch::{Fault, Folders, Interim, Rules, Watcher, Wording};
 use rustix::{
@@ -287,6 +287,7 @@ impl Running<'_> {
         if !was_running {
             return Ok(());
         }
+        self.child.watcher().inspect(|it| it.conclude());
         self.check_for_fault()?;
         self.check_not_cut_short(self.child.watcher().is_none_or(Watcher::may_miss_signals))?;
         let option = self.shell.option;
@@ -420,8 +421,7 @@ impl Running<'_> {
         }
         let code = if let Fault::Stage { status, .. } = fault { status.code() } else { None };
         let failed = self.fail(&fault, code);
-        failed
-            .map_err(|error| if fault.is_kill() { Killed(error.to_string()).into() } else { error })
+        failed.map_err(|error| fault.attribute(error))
     }
 
     fn fail(&mut self, how: &dyn Display, code: Option<i32>) -> Result<()> {

@@ -1,39 +1,18 @@
-//! The system calls that are stopped, and what each means.
+//! What each stopped system call means.
 
 use std::{ffi::OsString, os::unix::ffi::OsStringExt};
 
 use libc::*;
 use logstep_api::{Change, Question};
 
-use super::tracee::{FOREIGN_CALL, Tracee, number_in};
+use super::tracee::{Tracee, number_in};
 use crate::{mark::SECOND_DESCRIPTOR, paths::Access};
 
-/// The calls that are always stopped.
-#[rustfmt::skip]
-const STOPPED: [c_long; 79] = [
-    SYS_openat, SYS_open, SYS_openat2, SYS_creat, SYS_execve, SYS_execveat, SYS_stat, SYS_lstat,
-    SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_chdir, SYS_getdents,
-    SYS_getdents64, SYS_truncate, SYS_ftruncate, SYS_pwrite64, SYS_mkdir, SYS_mkdirat, SYS_mknod,
-    SYS_mknodat, SYS_rename, SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_symlink,
-    SYS_symlinkat, SYS_unlink, SYS_unlinkat, SYS_rmdir, SYS_kill, SYS_tkill, SYS_tgkill,
-    SYS_rt_sigqueueinfo, SYS_pidfd_send_signal, SYS_rt_sigtimedwait, SYS_signalfd4, SYS_dup2,
-    SYS_seccomp, SYS_ptrace, SYS_prctl, SYS_chmod, SYS_fchmod, SYS_fchmodat, SYS_fchmodat2,
-    SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_listxattr, SYS_llistxattr, SYS_flistxattr,
-    SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
-    SYS_newfstatat, SYS_statx, SYS_open_tree, SYS_name_to_handle_at, SYS_GETXATTRAT, SYS_LISTXATTRAT,
-    SYS_connect, SYS_utime, SYS_utimes, SYS_futimesat, SYS_utimensat, SYS_chown, SYS_lchown, SYS_fchown,
-    SYS_fchownat, SYS_SETXATTRAT, SYS_REMOVEXATTRAT, SYS_bind, SYS_statfs,
-];
-
 /// Linux has had these since 6.13.
-const SYS_SETXATTRAT: c_long = 463;
-const SYS_GETXATTRAT: c_long = 464;
-const SYS_LISTXATTRAT: c_long = 465;
-const SYS_REMOVEXATTRAT: c_long = 466;
-
-const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
-/// The calls of x32 programs have this bit in their numbers.
-const X32: u32 = 0x4000_0000;
+pub const SYS_SETXATTRAT: c_long = 463;
+pub const SYS_GETXATTRAT: c_long = 464;
+pub const SYS_LISTXATTRAT: c_long = 465;
+pub const SYS_REMOVEXATTRAT: c_long = 466;
 
 const CREATE: Access = Access::CREATE;
 const REPLACE: Access = Access::Name { present: Some(Change::Write), absent: Some(Change::Write) };
@@ -106,37 +85,6 @@ pub enum Whom {
     Named(i32),
     /// A process, by the watcher's number for it.
     Process(i32),
-}
-
-/// The seccomp filter.
-pub fn filter() -> Vec<sock_filter> {
-    // The places of the fields of `seccomp_data`.
-    let (number, architecture, argument) = (0, 4, |place: u32| 16 + 8 * place);
-    let instruction = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
-    let load = |offset| instruction(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0);
-    let skip_unless = |test, k, count| instruction(BPF_JMP | test, k, 0, count);
-    let skip_if = |test, k, count| instruction(BPF_JMP | test, k, count, 0);
-    let answer = |action| instruction(BPF_RET, action, 0, 0);
-    let (allow, stop) = (answer(SECCOMP_RET_ALLOW), answer(SECCOMP_RET_TRACE));
-    let stop_foreign = answer(SECCOMP_RET_TRACE | u32::from(FOREIGN_CALL));
-
-    let mut filter = vec![load(architecture), skip_if(BPF_JEQ, AUDIT_ARCH_X86_64, 1), stop_foreign];
-    filter.extend([load(number), skip_unless(BPF_JGE, X32, 1), stop_foreign]);
-    // A ring could open files unseen. Programs do without, as they must on older kernels.
-    filter.push(skip_unless(BPF_JEQ, SYS_io_uring_setup as u32, 1));
-    filter.push(answer(SECCOMP_RET_ERRNO | ENOSYS as u32));
-    filter.extend([
-        skip_unless(BPF_JEQ, SYS_close as u32, 5),
-        load(argument(0)),
-        skip_if(BPF_JEQ, 0, 2),
-        skip_if(BPF_JGE, SECOND_DESCRIPTOR as u32, 1),
-        allow,
-        stop,
-    ]);
-    let distances = (1..=STOPPED.len() as u8).rev();
-    filter.extend(STOPPED.iter().zip(distances).map(|(&it, far)| skip_if(BPF_JEQ, it as u32, far)));
-    filter.extend([allow, stop]);
-    filter
 }
 
 #[allow(non_upper_case_globals)]

@@ -2,19 +2,20 @@
 
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path, rc::Rc};
 
-use logstep_api::{Change, Context};
+use logstep_api::{Change, Context, Unwritable};
 use rustix::io::Errno;
 
 use super::{
-    Tracer,
+    Thread, Tracer,
     calls::{Setting, Target},
     mounts::Container,
     tracee::Tracee,
 };
 use crate::{
     Fault,
-    fence::{Request, Ruling},
+    fence::{Request, Ruling, resolve},
     paths::{Access, Named, Trouble},
+    tree::Doubt,
 };
 
 impl Tracer<'_> {
@@ -29,19 +30,46 @@ impl Tracer<'_> {
         let &Target { access, spares_link, is_linked, .. } = target;
         let Some(mut fence) = self.tree.fence() else { return Ok(Some((named, access))) };
         let request = Request { named: &named, access, spares_link, is_linked, thread: tracee.0 };
-        let mut ruling = fence.judge(&request).map_err(refusal)?;
+        let mut ruling = match fence.judge(&request) {
+            Ok(ruling) => ruling,
+            Err(error) => {
+                drop(fence);
+                // The folder for the attempt's files is made only now.
+                let errno = error.downcast_ref().and_then(io::Error::raw_os_error);
+                if let Some((Unwritable(folder), errno)) = error.downcast_ref().zip(errno) {
+                    self.handle_error(tracee, folder, errno);
+                }
+                return Err(refusal(error));
+            }
+        };
         // A program that sets up a container changes its mounts without running another.
-        if matches!(ruling, Ruling::Refused(_) | Ruling::Declined(_))
+        if matches!(ruling, Ruling::Refused(_) | Ruling::Declined(_) | Ruling::Deferred(..))
             && let Ok(Some(container)) = Container::of(tracee)
         {
             self.threads.entry(tracee.0).and_modify(|it| it.container = Some(Rc::new(container)));
             let Some(named) = &self.locate(tracee, target.folder, name) else { return Ok(None) };
             ruling = fence.judge(&Request { named, ..request }).map_err(refusal)?;
         }
+        let Thread { process, ref program, .. } = self.threads[&tracee.0];
         match ruling {
-            Ruling::Uses(named, access) => Ok(Some((named, access))),
+            Ruling::Uses(named, access) => {
+                if access == Access::Read
+                    && !self.tree.state().doubts.is_empty()
+                    && let Some(real) = resolve(&named.absolute, true, tracee.0)?
+                {
+                    self.tree.state().doubts.remove(&Doubt::Update(process, real));
+                }
+                Ok(Some((named, access)))
+            }
+            Ruling::Own(real) if access.may_change() && access != Access::SetAttributes => {
+                drop(fence);
+                self.watch_change(tracee, real, matches!(access, Access::Open { .. }));
+                Ok(None)
+            }
             // Its interpreter counts, and a shell's file needs its marks.
-            Ruling::Free => Ok((access == Access::Read).then_some((named, Access::Ask))),
+            Ruling::Free | Ruling::Own(_) => {
+                Ok((access == Access::Read).then_some((named, Access::Ask)))
+            }
             // A trial can do without its lines in a log.
             Ruling::HasEffect
                 if matches!(
@@ -63,9 +91,13 @@ impl Tracer<'_> {
                 Ok(None)
             }
             Ruling::Declined(errno) => Err(Trouble::Refused(errno.into())),
+            Ruling::Deferred(real, refusal) => {
+                let fault = Fault::Fenced { program: program.to_string(), refusal };
+                self.tree.state().doubts.insert(Doubt::Update(process, real), fault);
+                Err(Trouble::Refused(Errno::ROFS.into()))
+            }
             Ruling::Refused(refusal) => {
-                let program = self.threads[&tracee.0].program.to_string();
-                self.tree.note_fault(Fault::Fenced { program, refusal });
+                self.tree.note_fault(Fault::Fenced { program: program.to_string(), refusal });
                 Err(Trouble::Refused(Errno::ROFS.into()))
             }
         }

@@ -15,6 +15,7 @@ use logstep_api::EntryKind;
 use super::{
     Tracer,
     tracee::{Tracee, number_in},
+    writes::Awaited,
 };
 use crate::paths::entry_at;
 
@@ -54,7 +55,7 @@ impl Tracer<'_> {
         } else if tracee.write_bytes(address, &records).is_err() {
             tracee.fail_call(libc::EFAULT);
         } else if let Ok(answer) = tracee.seek_instead(next as u64, records.len() as u64) {
-            self.answers.insert(tracee.0, answer);
+            self.awaited.insert(tracee.0, Awaited::Substitute(answer));
         }
         Ok(listing.is_compared)
     }
@@ -77,7 +78,8 @@ impl Tracer<'_> {
         if !is_listed || entry_at(path)?.is_some() {
             return Ok(false);
         }
-        self.answers.extend(tracee.look_instead(address, c"/etc").map(|it| (tracee.0, it)));
+        let answer = tracee.look_instead(address, c"/etc");
+        self.awaited.extend(answer.map(|it| (tracee.0, Awaited::Substitute(it))));
         Ok(true)
     }
 

@@ -218,14 +218,14 @@ impl Pipelines {
         broken.inspect(|&id| self.pipes.entry(id).or_default().is_broken = true).is_some()
     }
 
-    /// For a process that has ended. It `is_meant` to if the task has killed it.
+    /// For a process that has ended. It `is_meant` to if the task has killed it. Gives whether it has said "no" to a question.
     pub fn handle_end(
         &mut self,
         (process, parent): (i32, Option<i32>),
         program: &str,
         status: ExitStatus,
         is_meant: bool,
-    ) {
+    ) -> bool {
         let (pipes, last) = (self.stages.remove(&process), self.last_stages.remove(&process));
         let passes_it_on = self.told_no.remove(&process) && program == "bash";
         let says_no = status.code() == Some(1) && (passes_it_on || QUESTIONS.contains(&program));
@@ -237,7 +237,7 @@ impl Pipelines {
             _ => self.told_no.retain(|&it| Some(it) != parent),
         }
         if status.success() || is_meant {
-            return;
+            return says_no;
         }
         let stage =
             if program == "bash" { "a stage".into() } else { format!("the stage `{program}`") };
@@ -253,6 +253,7 @@ impl Pipelines {
                 .map_or(&mut self.failure, |pipe| &mut pipe.failure)
                 .get_or_insert(fault.clone());
         }
+        says_no
     }
 
     /// For a shell that tells of a command that has failed untested, in the `words` of [`STATUSES`](crate::STATUSES).

@@ -136,7 +136,11 @@ impl Signals {
 
     /// Whether a process has died because another of the task's has told it to.
     pub fn was_ended_by_task(&mut self, process: i32, status: ExitStatus) -> bool {
-        self.process(process).is_told_to_end && status.signal().is_some()
+        self.was_told_to_end(process) && status.signal().is_some()
+    }
+
+    pub fn was_told_to_end(&mut self, process: i32) -> bool {
+        self.process(process).is_told_to_end
     }
 
     pub fn has_killed_itself(&mut self, process: i32) -> bool {

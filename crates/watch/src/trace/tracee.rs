@@ -9,6 +9,7 @@ use std::{
     ffi::CStr,
     fs, io,
     mem::{self, MaybeUninit},
+    ops::Range,
     os::unix::process::ExitStatusExt,
     path::{Path, PathBuf},
     process::ExitStatus,
@@ -29,6 +30,9 @@ const USER_CS: u64 = 0x33;
 const SYSCALL_INSTRUCTION_BYTES: u64 = 2;
 /// A function may use so much below its stack pointer.
 const RED_ZONE_BYTES: u64 = 128;
+
+/// Without this flag, older kernels also slow the process down against Spectre.
+const FILTER_FLAGS: u64 = libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
 
 const BASIC_OPTIONS: c_int = libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_TRACESECCOMP;
 const ALL_OPTIONS: c_int = BASIC_OPTIONS
@@ -68,8 +72,15 @@ pub enum Stop {
 /// The registers that a thread is to have as a call ends that has taken the place of its own.
 pub struct Answer {
     registers: user_regs_struct,
-    /// Without this, the other call's stands.
-    result: Option<u64>,
+    result: Outcome,
+}
+
+enum Outcome {
+    OfSubstitute,
+    /// An error of the substitute stands.
+    UnlessFailed(u64),
+    /// The thread makes its own call again.
+    Repeated,
 }
 
 /// What a thread has to report.
@@ -165,7 +176,32 @@ impl Tracee {
     /// takes a node with gigabytes of memory longer than a small task.
     fn install(self, filter: &[sock_filter]) -> io::Result<()> {
         let own = self.registers()?;
-        // The stack has room for the filter's `sock_fprog`, and then the filter.
+        let address = self.put_on_stack(filter, &own)?;
+        let no_new_rights = [libc::PR_SET_NO_NEW_PRIVS as u64, 1, 0];
+        let filtered = [libc::SECCOMP_SET_MODE_FILTER.into(), FILTER_FLAGS, address];
+        let unprivileged = self.call_instead(own, libc::SYS_prctl, no_new_rights);
+        unprivileged.and_then(|()| self.step(0))?;
+        self.call_instead(own, libc::SYS_seccomp, filtered)?;
+        self.request(libc::PTRACE_SETOPTIONS, 0, ALL_OPTIONS as u64)
+    }
+
+    /// For a thread that is about to make a call. Has it give all its process's threads a further filter instead, and then
+    /// make its own call again.
+    pub fn install_first(self, filter: &[sock_filter]) -> io::Result<Answer> {
+        let own = self.registers()?;
+        self.set_registers(&user_regs_struct {
+            orig_rax: libc::SYS_seccomp.cast_unsigned(),
+            rdi: libc::SECCOMP_SET_MODE_FILTER.into(),
+            rsi: FILTER_FLAGS | libc::SECCOMP_FILTER_FLAG_TSYNC,
+            rdx: self.put_on_stack(filter, &own)?,
+            ..own
+        })?;
+        let registers = user_regs_struct { rip: own.rip - SYSCALL_INSTRUCTION_BYTES, ..own };
+        Ok(Answer { registers, result: Outcome::Repeated })
+    }
+
+    /// Gives the address of its `sock_fprog`, which the filter itself follows.
+    fn put_on_stack(self, filter: &[sock_filter], own: &user_regs_struct) -> io::Result<u64> {
         let address = (own.rsp - RED_ZONE_BYTES - 16 - mem::size_of_val(filter) as u64) & !15;
         let instructions = filter.iter().map(|it| {
             u64::from(it.code)
@@ -174,15 +210,7 @@ impl Tracee {
                 | u64::from(it.k) << 32
         });
         let words = [filter.len() as u64, address + 16].into_iter().chain(instructions);
-        let no_new_rights = [libc::PR_SET_NO_NEW_PRIVS as u64, 1, 0];
-        // Without that flag, older kernels also slow the process down against Spectre.
-        let filtered =
-            [libc::SECCOMP_SET_MODE_FILTER.into(), libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW, address];
-        self.write(address, &Vec::from_iter(words))?;
-        let unprivileged = self.call_instead(own, libc::SYS_prctl, no_new_rights);
-        unprivileged.and_then(|()| self.step(0))?;
-        self.call_instead(own, libc::SYS_seccomp, filtered)?;
-        self.request(libc::PTRACE_SETOPTIONS, 0, ALL_OPTIONS as u64)
+        self.write(address, &Vec::from_iter(words)).map(|()| address)
     }
 
     /// Makes another call in place of the one that is starting, and then winds the thread back.
@@ -275,7 +303,7 @@ impl Tracee {
         let own = self.registers()?;
         let (orig_rax, rdx) = (libc::SYS_lseek.cast_unsigned(), libc::SEEK_SET as u64);
         self.set_registers(&user_regs_struct { orig_rax, rsi: position, rdx, ..own })?;
-        Ok(Answer { registers: own, result: Some(result) })
+        Ok(Answer { registers: own, result: Outcome::UnlessFailed(result) })
     }
 
     /// The same for one that is about to look at the name with some `address`. Has it look at an absolute `path`.
@@ -285,17 +313,28 @@ impl Tracee {
         self.write_bytes(other, path)?;
         let [rdi, rsi] = [own.rdi, own.rsi].map(|it| if it == address { other } else { it });
         self.set_registers(&user_regs_struct { rdi, rsi, ..own })?;
-        Ok(Answer { registers: own, result: None })
+        Ok(Answer { registers: own, result: Outcome::OfSubstitute })
     }
 
-    pub fn resume_to_edge(self) {
-        _ = self.request(libc::PTRACE_SYSCALL, 0, 0);
+    /// The same as [`resume`](Self::resume), but it also stops at the next start or end of a call.
+    pub fn resume_to_edge(self, signal: i32) {
+        _ = self.request(libc::PTRACE_SYSCALL, 0, signal as u64);
     }
 
-    /// At the end of that call. An error of it stands.
-    pub fn give(self, Answer { registers, result }: Answer) {
-        let Ok(user_regs_struct { rax, .. }) = self.registers() else { return };
-        let rax = result.filter(|_| rax.cast_signed() >= 0).unwrap_or(rax);
+    /// For a thread at an edge of a call. It gives nothing at the start.
+    ///
+    /// Before Linux 4.8, a call's start comes after its stop by a filter.
+    pub fn result(self) -> Option<i64> {
+        Some(self.registers().ok()?.rax.cast_signed()).filter(|&it| it != -i64::from(libc::ENOSYS))
+    }
+
+    /// At the end of a substitute, which has had this `own` result.
+    pub fn give(self, Answer { registers, result }: Answer, own: i64) {
+        let rax = match result {
+            Outcome::UnlessFailed(result) if own >= 0 => result,
+            Outcome::Repeated => registers.orig_rax,
+            _ => own.cast_unsigned(),
+        };
         _ = self.set_registers(&user_regs_struct { rax, ..registers });
     }
 
@@ -364,6 +403,17 @@ impl Tracee {
         let flags = info.lines().find_map(|line| line.strip_prefix("flags:"));
         let flags = flags.and_then(|it| c_int::from_str_radix(it.trim(), 8).ok());
         flags.is_some_and(|flags| flags & libc::O_APPEND != 0)
+    }
+
+    /// The addresses at which it has code, in ascending order.
+    pub fn code(self) -> io::Result<Vec<Range<u64>>> {
+        let range_of = |line: &str| {
+            let (range, rights) = line.split_once(' ')?;
+            let (start, end) = range.split_once('-').filter(|_| rights.get(2..3) == Some("x"))?;
+            Some(u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?)
+        };
+        let maps = fs::read(self.entry("maps"))?;
+        Ok(String::from_utf8_lossy(&maps).lines().filter_map(range_of).collect())
     }
 
     /// The file that it runs.

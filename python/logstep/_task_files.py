@@ -84,6 +84,7 @@ def end_call() -> None:
             "before the function returns"
         )
     for folder in others:
+        _repoint_links(folder, folder, first)
         _merge(folder, first, "")
 
 
@@ -94,6 +95,18 @@ def _open_below(folder: Path) -> str | None:
     paths = [*(it.split(None, 5)[-1] for it in mapped), *by_descriptor().values()]
     found = (it for it in paths if it.startswith(start) and not it.endswith(" (deleted)"))
     return next((os.path.basename(it) for it in found), None)
+
+
+def _repoint_links(within: Path, old: Path, new: Path) -> None:
+    """Has the links that name a file of the `old` folder in full follow it to the `new` one."""
+    for entry in list(os.scandir(within)) if within.is_dir() else ():
+        if entry.is_symlink():
+            target = Path(os.readlink(entry))
+            if target.is_absolute() and old.name in target.parts:
+                os.remove(entry)
+                os.symlink(new.joinpath(*target.parts[target.parts.index(old.name) + 1 :]), entry)
+        elif entry.is_dir():
+            _repoint_links(Path(entry), old, new)
 
 
 def _merge(source: Path, target: Path, prefix: str) -> None:

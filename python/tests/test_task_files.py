@@ -274,34 +274,40 @@ def test_the_half_file_of_a_killed_attempt_is_never_seen(start, run, folder, bod
 @pytest.mark.parametrize("has_opened", [False, True])
 def test_a_task_that_wakes_after_its_step_changes_no_file(launch, has_opened):  # noqa: F811
     script = f"""
-    def halt():
-        "Names its node and its host, and waits by calls that need no tracer."
+    import mmap
+    def halt(path):
+        "Names its node and its host, and then waits and writes in ways that need no tracer."
         node = open("/proc/self/status").read().split("TracerPid:")[1].split()[0]
         engine = open("/proc/%s/stat" % node).read().split()[3]
-        bell, woke = os.open("signs/bell", os.O_RDWR), os.open("signs/woke", os.O_WRONLY)
-        os.write(os.open("signs/halted", os.O_WRONLY), (node + " " + engine).encode())
+        bell, cell = os.open("signs/bell", os.O_RDWR), bytearray(1)
+        halted = mmap.mmap(os.open("signs/halted", os.O_RDWR), 0)
+        woke = mmap.mmap(os.open("signs/woke", os.O_RDWR), 0)
+        if {has_opened}:
+            path.write_text("?")
+            with open(path, "r+") as file: cell = mmap.mmap(file.fileno(), 1)
+        halted[:] = (node + " " + engine).ljust(32).encode()
         os.read(bell, 1)
-        return woke
+        cell[:], woke[:] = b"L", b"!"
+        return True
+    def has_halted(): return open("signs/halted").read().strip()
     def work(n):
         path = logstep.out() / str(n)
-        cell, woke = {has_opened} and open(path, "w"), None
-        if os.environ["HOST"] == "2" and not os.path.getsize("signs/halted"): woke = halt()
-        while not (woke or os.path.getsize("signs/halted")): time.sleep(0.01)
-        woke and (cell and (cell.write("late"), cell.flush()), os.write(woke, b"!"))
-        with cell or open(path, "w") as cell: cell.write("late" if woke else "a")
+        woke = os.environ["HOST"] == "2" and not has_halted() and halt(path)
+        while not (woke or has_halted()): time.sleep(0.01)
+        path.write_text("late" if woke else "a")
         yield 0, 1
     how = dict(start_wait="120s", suspect_after="5s", host_var="HOST", nodes=1)
     with logstep.Job("out", **how, **options) as job: job.run(range(9), map=work)
     """
-    write("signs/halted", ""), write("signs/woke", ""), os.mkfifo("signs/bell")
+    write("signs/halted", " " * 32), write("signs/woke", " "), os.mkfifo("signs/bell")
     scripts = launch("", script=script)
-    await_true(Path("signs/halted").read_text)
+    await_true(lambda: Path("signs/halted").read_text().strip())
     node, engine = Path("signs/halted").read_text().split()
     subprocess.run(["kill", "-STOP", engine, node], check=True)
     assert_ends(scripts[:2], [0, 0], 1)
     with open("signs/bell", "r+b", buffering=0) as bell:
         bell.write(b"!")
-    await_true(Path("signs/woke").read_text)
+    await_true(lambda: Path("signs/woke").read_text() == "!")
     subprocess.run(["kill", "-CONT", node, engine], check=True)
     assert_ends(scripts[2:], [0], 1)
     cells = {str(n): b"a" for n in range(9)}
@@ -372,6 +378,18 @@ def test_any_other_change_fails_the_task_before_it_happens(run, change, path):
         vouched = script.replace("threads=1", "threads=1, host_path='.'")
         assert "step 1 is reused" in run(vouched)
         assert "step 2 is reused" in run(vouched)
+
+
+def test_a_link_to_a_keys_own_file_is_published_as_a_copy(run):
+    run("""
+        def train(key, _):
+            (folder := logstep.out() / str(key)).mkdir()
+            (folder / "last").write_text(str(key))
+            (folder / "best").symlink_to(folder / "last")
+        with logstep.Job("out", threads=1) as job:
+            job.run([(key, None) for key in range(40)], reduce=train)
+    """)
+    assert all(Path(f"out/files/{key}/best").read_text() == str(key) for key in range(40))
 
 
 def test_tasks_may_read_a_database_even_by_the_scripts_connection(run):

@@ -95,6 +95,11 @@ impl Fault {
                     .context(Unwritable(folder))
                     .context(format!("{error:#}"))
             }
+            // Another host's disk may have room, so this is no failure of the command's own.
+            Self::Unwritten { errno, .. } if *errno != libc::EFBIG => {
+                anyhow::Error::new(io::Error::from_raw_os_error(*errno))
+                    .context(format!("{error:#}"))
+            }
             _ => error,
         }
     }

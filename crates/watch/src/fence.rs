@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{Change, Context, TaskFolders, shell_word};
+use logstep_api::{Change, Context, TaskFolders, shell_word, temporary_folders};
 use logstep_io::fs::TempFolder;
 use rustix::{
     fs::{Access as Rights, access},
@@ -48,6 +48,8 @@ pub struct Request<'a> {
     pub spares_link: bool,
     /// Whether it gives the file a further name, by which that could be changed.
     pub is_linked: bool,
+    /// The target of the symbolic link that it makes.
+    pub leads_to: Option<&'a Path>,
     pub thread: i32,
 }
 
@@ -167,6 +169,7 @@ impl Fence {
         let &Request { named, access, thread, .. } = request;
         let moved = self.moved.take();
         self.make_out_for(&named.absolute)?;
+        request.leads_to.map_or(Ok(()), |it| self.make_out_for(it))?;
         self.lend(&named.absolute, access);
         let may_change = request.is_linked || access.may_change();
         // Only those can lead to what an attempt has made.
@@ -259,11 +262,23 @@ impl Fence {
         {
             return Ruling::Declined(errno);
         }
+        // `rmdir -p` climbs until it meets this error.
+        if request.access == Access::Unlink && self.is_folder_in_use(real) {
+            return Ruling::Declined(Errno::NOTEMPTY);
+        }
         let path = self.shown(real);
         Ruling::Refused(match request.is_linked {
             true => format!("may not make a hard link to {path}. Copy it, or use `ln -s`"),
             false => format!("may not change {path}. {}", self.remedy(real)),
         })
+    }
+
+    /// Whether a real path is of a folder that holds names, or that attempts keep their own folders in.
+    fn is_folder_in_use(&self, real: &Path) -> bool {
+        let has_names = || fs::read_dir(real).is_ok_and(|mut it| it.next().is_some());
+        temporary_folders::ALL.contains_key(real)
+            || self.out().is_some_and(|it| it.starts_with(real))
+            || matches!(entry_at(real), Ok(Some(it)) if it.is_dir()) && has_names()
     }
 
     fn refuse_anothers(&self, real: &Path, refusal: &str) -> Ruling {
@@ -336,7 +351,7 @@ impl Fence {
         self.is_named_as_own(path) || self.folders.name_in_common_folder(path).is_some()
     }
 
-    /// Makes the folder for the attempt's files once a call names it, or one of the two folders above it, as
+    /// Makes the folder for the attempt's files once a call names it or links to it, or one of the two folders above it, as
     /// `mkdir -p` does. Most tasks leave no file, and cost shared storage nothing.
     fn make_out_for(&mut self, path: &Path) -> Result<()> {
         let Some(attempt) = self.attempt.as_mut().filter(|it| it.out.is_none()) else {

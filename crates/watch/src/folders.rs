@@ -198,7 +198,7 @@ impl Folders {
         Self { inputs: Arc::new(files.iter().map(|it| self.working.join(it)).collect()), ..self }
     }
 
-    /// The same, for a job that knows the [patterns](logstep_api::Watching::patterns) for which its shell lists the
+    /// The same, for a job that knows all the [patterns](logstep_api::Watching::patterns) for which its shell lists the
     /// working folder, if there `are_any`.
     #[must_use]
     pub fn with_patterns(self, are_any: bool) -> Self {

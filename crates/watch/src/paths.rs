@@ -100,7 +100,7 @@ pub struct Paths {
     /// Each with whether a process has asked if it is one.
     links: HashSet<(PathBuf, bool)>,
     asked: HashMap<(PathBuf, Question), Heed>,
-    has_full_listing: bool,
+    full_listings: u32,
     /// What needs no second look.
     uses: Vec<Use>,
     /// By their real paths.
@@ -124,7 +124,7 @@ impl Paths {
             gate,
             is_script: false,
             asked: HashMap::new(),
-            has_full_listing: false,
+            full_listings: 0,
             seen: HashMap::new(),
             listed: HashMap::new(),
             links: HashSet::new(),
@@ -237,7 +237,13 @@ impl Paths {
 
     /// Notes that the listing of that folder is a [full one](Use::is_full_listing), unless it `is_of_shell` and for known patterns.
     pub fn note_full_listing(&mut self, is_of_shell: bool) {
-        self.has_full_listing |= !(self.is_script || is_of_shell && self.folders.has_patterns);
+        let is_full = !(self.is_script || is_of_shell && self.folders.has_patterns);
+        self.full_listings = self.full_listings.saturating_add(is_full.into());
+    }
+
+    /// For one that has proved to be for less.
+    pub fn withdraw_full_listing(&mut self) {
+        self.full_listings = self.full_listings.saturating_sub(1);
     }
 
     /// Notes the name of a program that is run, or of a library, if nothing else of it is compared. A later

@@ -4,6 +4,7 @@ mod calls;
 mod fencing;
 mod filters;
 mod habits;
+mod imports;
 mod interpreters;
 mod jobs;
 mod last_status;
@@ -33,6 +34,7 @@ use logstep_io::process::Exit;
 use self::{
     calls::{Call, Target},
     habits::Habits,
+    imports::Imports,
     jobs::Jobs,
     listing::Listing,
     mounts::Container,
@@ -72,10 +74,8 @@ pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
         jobs: Jobs::default(),
     };
     let (process, program) = (Tracee(first).process_and_parent().0, Tracee(first).name().into());
-    tracer.add(
-        first,
-        Thread { process, program, habits: Habits::of(Tracee(first)), ..Thread::default() },
-    );
+    let (habits, imports) = (Habits::of(Tracee(first)), Imports::under_way());
+    tracer.add(first, Thread { process, program, habits, imports, ..Thread::default() });
     tracer.note_open_files(Tracee(first));
     tracer.pipelines.ignore_pipes_of(Tracee(first));
     _ = report.send(Ok(()));
@@ -114,8 +114,7 @@ struct Thread {
     is_of_a_pause: bool,
     habits: Habits,
     coverage: Coverage,
-    /// Its last calls are those with which an import comes to list this folder.
-    importing_from: Option<PathBuf>,
+    imports: Imports,
     listing: Option<Rc<Listing>>,
     nesting: Nesting,
     /// The marked text of the file that it has sourced last.
@@ -418,19 +417,15 @@ impl Tracer<'_> {
             };
             paths.ask(&named, question, heed)?;
         }
-        let path = &named.absolute;
-        let is_importing = thread.importing_from.as_ref() == Some(path);
-        if access == Access::List {
-            if !is_importing && paths.is_working_folder(&named) {
-                paths.note_full_listing(thread.is_shell);
+        let is_of_working = paths.is_working_folder(&named);
+        if access != Access::List {
+            let may_import = thread.habits.is_python && is_of_working && !named.was_relative;
+            thread.imports.handle_call(access, may_import);
+            if thread.imports.excuses_listing(&named.absolute) {
+                paths.withdraw_full_listing();
             }
-        } else if thread.habits.is_python {
-            let may_import = !named.was_relative
-                && paths.is_working_folder(&named)
-                && (access == Access::Look || is_importing);
-            thread.importing_from = may_import.then(|| path.clone());
-        } else {
-            thread.importing_from = None;
+        } else if is_of_working && thread.imports.begins_own_listing(&named.absolute) {
+            paths.note_full_listing(thread.is_shell);
         }
         let Some((mark, start_up)) = self.tree.mark_sourced.get() else { return Ok(()) };
         let is_starting =

@@ -3,6 +3,7 @@
 - [`--each` kept the results of an old tool, or of an old pattern](each-keeps-outdated-results.md)
 - [A cut gVCF was refused for ever](refused-gvcf-is-never-made-again.md)
 - [A closed folder on `$PATH` refused every `--each`](closed-folder-on-path.md)
+- [`--each-memory` missed what outlived the shell](each-memory-misses-background.md)
 - [A program that is killed to the left of `&&` loses its lines](jobs-02-failure-before-and.md)
 - [An edit to a script left the old output in place](jobs-04-stale-scripts.md)
 - [With no fault, a second attempt truncated a Python task's file](jobs-05-second-attempt-truncates-file.md)
@@ -14,6 +15,7 @@
 - [Two files with no newline changed places unnoticed](jobs-17-swapped-files.md)
 - [A program in the background held its task for as long as it lived](jobs-18-daemon-holds-the-task.md)
 - [Slurm hosts that share a machine made one vote](jobs-27-hosts-of-one-name.md)
+- [Links to `$LOGSTEP_OUT`, and within it, led nowhere](links-to-out.md)
 - [Under `mpirun`, `--each` ran another program than the user's](mpirun-runs-a-logins-programs.md)
 - [The thread that starts commands lost signals, and had its children killed](new-output-starter-loses-signals-and-kills-children.md)
 - [A function from `$BASH_ENV` was not the one that bash would have run](new-stream-bash-env-function-replaced.md)
@@ -66,6 +68,7 @@
 - [On NFS, hosts that wrote one file lost each other's bytes](used-nfs-hosts-write-one-file.md)
 - [The work of a host that lacked a mount counted](used-odd-host-counts.md)
 - [A task's listing of a folder that it had made was not compared](used-own-folder-not-compared.md)
+- [A new match of a pattern went unnoticed](used-pattern-misses-new-match.md)
 - [A file in a folder that is named after the allocation was never compared](used-table-in-each-jobs-tmpdir.md)
 - [Files that are used through `ssh`, `srun` or `docker` are not compared](used-through-a-server.md)
 - [An edit of a table in /tmp mixed two versions](used-tmp-not-compared.md)
@@ -75,6 +78,7 @@
 - [`--assume-unchanged` had to be repeated until a launch saved something](used-word-lapses.md)
 - [A background job or a daemon left half a file](watch-background-job-leaves-half-a-file.md)
 - [A file whose write had failed was published](watch-failed-write-is-published.md)
+- [The fence refused calls that change nothing, and missed `chattr`](watch-fence-refuses-harmless-calls.md)
 - [A kill between the tracer's look and its wait was put down to an outsider](watch-kill-between-look-and-wait.md)
 - [Before Linux 4.8, tasks listed different names in `/tmp`](watch-old-kernel-order-of-stops.md)
 - [A write through a read-write open was lost](watch-update-is-lost.md)

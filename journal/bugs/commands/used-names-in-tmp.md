@@ -21,7 +21,8 @@ Any other of this account's gets a warning, and `--overwrite` begins again with 
 
 Independent tests then found two faults. A launch that listed anew took in what the job's own killed attempts had left, so names with one of its notes are now left out.
 And `find /tmp -maxdepth 1` failed on any listed folder that had gone, since it looks at each. The thread that has listed such a folder now finds one there, in which nothing can be opened.
-Nothing is known of the listings of tasks that d638dbd3 has saved, so a resume of those can still mix two.
+Nothing is known of the listings of tasks that d638dbd3 has saved, and an independent test mixed two that way. So each later launch of such work carries a mark for those folders, and a task that lists one fails until the user vouches for it.
+`upgrades::recent::no_task_lists_tmp_beside_those_of_d638dbd3_without_the_users_word` shows that.
 
 **Cost.** The planner lists three to five folders in each launch, and writes one file. A task cannot wait for a name there by a pattern, without `--host-path`. Hosts must stage their files under the same names, as they had to before.
 

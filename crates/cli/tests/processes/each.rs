@@ -275,6 +275,28 @@ while not os.path.exists('go'): time.sleep(0.1)";
     assert_eq!(job.sh("cat out/samples/A/n/cores"), "1\n");
 }
 
+#[test]
+fn so_is_what_outlives_its_shell() {
+    for start in ["python3 -B hold.py &", "(python3 -B hold.py &); sleep 600"] {
+        let job = with_command(&format!("n={start}"));
+        job.write("hold.py", "held = b'x' * (100 << 20)\nwhile True: pass");
+        job.sh("sh sheet A");
+        job.run("--memory 1GiB --each-memory n=50MiB").assert_refused(&["it holds"]);
+    }
+}
+
+#[test]
+fn a_closed_folder_on_the_path_is_passed_over() {
+    let job = with_command("n=echo word | cat >{out}/word");
+    job.sh("sh sheet A; mkdir -m 0 closed");
+    // Root enters anything, unless it gives up the right.
+    let mortal = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"];
+    let mut wrapper = vec!["sh", "-c", r#"PATH=$PWD/closed/bin:$PATH exec "$@""#, "sh"];
+    wrapper.extend(mortal.iter().filter(|_| rustix::process::geteuid().is_root()));
+    job.start_under(&wrapper, "").wait().assert_success();
+    assert_eq!(job.sh("cat out/samples/A/n/word"), "word\n");
+}
+
 const FREEBAYES: &str = "fb=freebayes -f {reference} --gvcf {cram} | bgzip >{out}/{sample}.g.vcf.gz; echo {sample} >>ran";
 
 #[test]

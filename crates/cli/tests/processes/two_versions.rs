@@ -29,7 +29,7 @@ fn a_task_that_would_rewrite_what_others_read_stops_the_job() {
 
 #[test]
 fn an_edit_does_not_hide_behind_an_open_for_writing() {
-    let map = "cat 0<>word || cat word";
+    let map = "{ read -r line <>word || read -r line <word; }; cat";
     let (job, exit) = edited_as_it_runs(map, "echo old >word", "echo new 1<>word");
     exit.assert_refused(&["word was", "changed while the job ran"]);
     job.assert_no_output();
@@ -119,15 +119,42 @@ fn a_new_file_that_the_commands_pattern_fits_is_refused() {
 }
 
 #[test]
+fn so_is_one_that_any_other_kind_of_pattern_fits() {
+    let cases = [
+        ["echo */genes", "mkdir b; : >b/genes", "entry b"],
+        ["echo *.txt; own", ": >b.bam", "entry b.bam"],
+        ["echo *.{bam,log}", ": >b.log", "entry b.log"],
+        ["echo panel[[:digit:]].txt", ": >panel2.txt", "entry panel2.txt"],
+        ["echo $PWD/*.txt", ": >b.txt", "entry b.txt"],
+        ["p='*.bam'; echo *.txt $p", ": >b.bam", "entry b.bam"],
+        ["echo $?; . ./list.sh", ": >b.txt", "entry b.txt"],
+        ["python3 list.py", ": >b.txt", "entry b.txt"],
+    ];
+    let set_up = "echo 'echo *.txt' >list.sh; echo 'own() { echo *.bam; }' >start
+        echo 'import pathlib; print(*pathlib.Path(__file__).parent.glob(\"*.txt\"))' >list.py";
+    side_by_side(&cases, |[uses, edit, said]| {
+        let map = format!("{{ {uses}; }} >&2; [ ! -e .late-$LOGSTEP_TASK ] && cat");
+        let job = four_tasks(&map, &format!("touch .late-3; {set_up}"));
+        let run = |options: &str| job.start_under(&["env", "BASH_ENV=start"], options).wait();
+        run("--threads 1 --keep-going").assert_refused(&["task 3"]);
+        job.sh(&format!("rm .late-3; {edit}"));
+        run("").assert_refused(&["cannot resume", said]);
+    });
+}
+
+#[test]
 fn a_name_that_comes_or_goes_in_the_working_folder_stops_the_job_once_a_task_uses_it() {
     let (map, set_up) =
         (": *.none; . ./all; cat", "echo 'for x in *.sh; do sh $x; done' >all; touch a.sh b.sh");
     for (edit, name) in [(": >c.sh", "c.sh"), ("rm b.sh", "b.sh")] {
         let (job, exit) = edited_as_it_runs(map, set_up, edit);
-        exit.assert_refused(&[name, "listing"]);
+        exit.assert_refused(&[&format!("the entry {name}"), "changed while the job ran"]);
         job.assert_no_output();
     }
-    let job = partly_saved(map, set_up, &[]);
+    // An import's listing counts only for the names that some task uses.
+    let map = "python3 -Bc 'import json'; [ $LOGSTEP_TASK -lt 3 ] || sh c.sh; cat";
+    edited_as_it_runs(map, ":", ": >c.sh").1.assert_refused(&["c.sh", "listing"]);
+    let job = partly_saved(map, ":", &[]);
     job.sh(": >c.sh");
     job.run("").assert_refused(&["c.sh", "listing"]);
     job.finish([job.start("--overwrite")]);

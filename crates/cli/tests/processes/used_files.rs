@@ -139,6 +139,7 @@ fn such_a_change_stops_a_running_job() {
 #[rustfmt::skip]
 const HARMLESS: &[[&str; 3]] = &[
     ["echo : | tee plot.sh >m.sh", "for x in m; do sh $x.sh; done", "echo true >plot.sh; : >new.sh"],
+    ["mkdir d; : >d/a.sh; : >m.sh", "for x in *.{sh,bash} d/*; do echo $x; done", ": >notes.txt"],
     [": >log", "sed s/log/ln/ </dev/null", "echo message >>log"],
     ["mkdir lib; : >lib/own.py; : >lib/plot.py", "python3 -c 'import own; plot = 1'", "echo 1 >lib/plot.py; rm -r lib/__pycache__"],
     [":", "python3 -c 'import json'", ": >slurm-2.out"],
@@ -275,6 +276,18 @@ fn nor_does_python_import_a_package_that_is_new_there() {
     std::fs::write(package.path().join("__init__.py"), "").unwrap();
     job.run("--threads 1").assert_success();
     assert_all_print(&job, "none");
+}
+
+#[test]
+fn an_old_kernels_order_of_stops_gives_the_same_listing() {
+    let ending = format!(".{}", fastrand::u64(..));
+    let stage = || tempfile::Builder::new().suffix(&ending).tempfile_in("/tmp");
+    let _first = stage().unwrap();
+    let job = partly_saved(&format!("ls -a /tmp | grep -cF {ending}"), ":", &[]);
+    let _second = stage().unwrap();
+    let preload = job.preload("old_stops");
+    job.start_under(&["env", &preload], "--threads 1").wait().assert_success();
+    assert_all_print(&job, "1");
 }
 
 #[test]

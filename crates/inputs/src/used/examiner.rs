@@ -166,7 +166,15 @@ impl<'a> Examiner<'a> {
         let mut of_note = old.clone();
         for name in old.keys().chain(new.keys()).filter(|&it| old.get(it) != new.get(it)) {
             let path = Path::new(name);
-            if self.patterns.iter().any(|it| it.matches_path_with(path, as_in_bash))
+            // A pattern that ends in a slash fits only what may be a folder.
+            let may_be_folder =
+                [old, new].iter().any(|it| it.get(name).is_some_and(|&it| it != EntryKind::File));
+            let text = name.to_string_lossy();
+            let fits = |it: &Pattern| match it.as_str().ends_with('/') {
+                true => may_be_folder && it.matches_with(&format!("{text}/"), as_in_bash),
+                false => it.matches_with(&text, as_in_bash),
+            };
+            if self.patterns.iter().any(fits)
                 || self.comparer.trust.assumes(path)
                 || !old.contains_key(name)
                     && self.comparer.meetings.include(path, &Version::Folder)?

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use logstep_api::{
     EntryKind, Place, Question, Use, Version, portable, shell_word,
     temporary_folders::{self, Names},
@@ -28,7 +28,11 @@ const MOST_NAMES: usize = 1 << 16;
 
 /// By the folders' [names](temporary_folders::ALL).
 #[derive(Default)]
-pub struct FirstListings(HashMap<PathBuf, Names>);
+pub struct FirstListings {
+    names: HashMap<PathBuf, Names>,
+    /// Those that saved tasks may have listed under a release which kept no record of that.
+    unrecorded: BTreeSet<PathBuf>,
+}
 
 /// What saved work has had of those folders.
 #[derive(Default)]
@@ -51,25 +55,41 @@ pub struct News {
 
 impl FirstListings {
     /// These, and the other folders as they are now.
-    pub fn completed(mut self, JobSpec { job, state, .. }: &JobSpec) -> Self {
+    pub fn completed(mut self, JobSpec { job, state, options, .. }: &JobSpec) -> Self {
+        let trust = options.trust();
+        self.unrecorded.retain(|it| !trust.assumes(&portable::path_of(it)));
         for (folder, name) in &*temporary_folders::ALL {
-            if job.place_of(folder) == Place::Local && !self.0.contains_key(name) {
+            if job.place_of(folder) == Place::Local && !self.names.contains_key(name) {
                 let names = list(folder, state).ok().filter(|it| it.len() <= MOST_NAMES);
-                self.0.extend(names.map(|it| (name.clone(), it)));
+                self.names.extend(names.map(|it| (name.clone(), it)));
             }
         }
         self
     }
 
-    pub fn get(&self, folder: &Path) -> Option<&Names> {
-        self.0.get(folder)
+    /// For a task that is about to list a folder.
+    pub fn get(&self, folder: &Path) -> Result<Option<&Names>> {
+        ensure!(!self.unrecorded.contains(folder), not_kept(&portable::path_of(folder)));
+        Ok(self.names.get(folder))
+    }
+
+    /// Takes over what is unrecorded from the launch with this `folder`. Without one, all is.
+    pub fn follow(&mut self, folder: Option<&Path>) -> Result<()> {
+        self.unrecorded = match folder {
+            Some(folder) => Self::read(folder)?.unrecorded,
+            None => temporary_folders::ALL.values().cloned().collect(),
+        };
+        Ok(())
     }
 
     pub fn write(self, anchor: &Anchor, launch_folder: &Path) -> Result<()> {
-        let entries = Vec::from_iter(self.0.into_iter().map(|(path, names)| Entry {
-            used: Use { path, version: Version::Listing(names) },
-            is_of_reducer: false,
-        }));
+        let listed = self.names.into_iter().map(|(path, names)| (path, Version::Listing(names)));
+        let all = listed.chain(self.unrecorded.into_iter().map(|it| (it, Version::Folder)));
+        let entries =
+            Vec::from_iter(all.map(|(path, version)| Entry {
+                used: Use { path, version },
+                is_of_reducer: false,
+            }));
         journal::create(anchor, &launch_folder.join(FILE), &journal::frame(&entries)?)
     }
 
@@ -81,14 +101,17 @@ impl FirstListings {
             read => read?,
         };
         for frame in frames.unwrap_or_default() {
-            stored::decode::<Vec<Entry>>(&frame)?.iter().for_each(|it| listings.add(&it.used));
+            for Entry { used, .. } in stored::decode::<Vec<Entry>>(&frame)? {
+                listings.add(&used);
+                listings.unrecorded.extend((used.version == Version::Folder).then_some(used.path));
+            }
         }
         Ok(listings)
     }
 
     fn add(&mut self, Use { path, version }: &Use) {
         if let Version::Listing(names) = version.as_found() {
-            self.0.insert(path.clone(), names.clone());
+            self.names.insert(path.clone(), names.clone());
         }
     }
 }
@@ -109,19 +132,12 @@ impl Saved {
 
     /// Why no task can be added to the saved ones, each in a clause.
     pub fn unknown(&self, comparer: &Comparer) -> impl Iterator<Item = String> {
-        self.unknown.iter().filter(|it| !comparer.may_differ(it)).map(|folder| {
-            format!(
-                "an earlier release has listed {} for the saved tasks, and has not kept the names (if \
-                 those that tasks look for are the same, give --assume-unchanged {})",
-                folder.display(),
-                shell_word(folder)
-            )
-        })
+        self.unknown.iter().filter(|it| !comparer.may_differ(it)).map(|it| not_kept(it))
     }
 
     pub fn news(&self, state: &Path, comparer: &Comparer) -> Result<News> {
         let mut news = News::default();
-        for (folder, first) in &self.listings.0 {
+        for (folder, first) in &self.listings.names {
             let folder = portable::path_of(folder);
             let used = Vec::from_iter(first.iter().filter(|it| self.used.contains(it.0)));
             let endings =
@@ -149,6 +165,15 @@ impl Saved {
         }
         Ok(news)
     }
+}
+
+fn not_kept(folder: &Path) -> String {
+    format!(
+        "an earlier release has not kept the names that the saved tasks have found in {} (if \
+         those that tasks look for are the same, give --assume-unchanged {})",
+        folder.display(),
+        shell_word(folder)
+    )
 }
 
 /// Without what the killed attempts of the job with this `state` folder have left there.

@@ -78,11 +78,14 @@ impl Review {
                 if watching.is_watched {
                     review.compare_paths(spec, saved.launch(), &head, false)?;
                 }
+                let folder = head.is_fenced.then(|| launch_folder(&spec.state, saved.launch()));
+                review.temporary_folders.listings.follow(folder.as_deref())?;
                 review.head = Some(head);
             }
             // Its saved work has run none of the user's code.
             None if has_names => {}
             None => {
+                review.temporary_folders.listings.follow(None)?;
                 review.differences = changed_guesses(spec, saved.launch(), &watching, false)?;
                 if !changed_guesses(spec, saved.launch(), &watching, true)?.is_empty() {
                     review.reducers = None;

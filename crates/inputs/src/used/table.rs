@@ -270,7 +270,7 @@ impl UseTable for Table {
         if let (None, Some((_, launch))) = (&slot, &self.launch) {
             *slot = Some(FirstListings::read(&launch_folder(&self.spec.state, *launch))?);
         }
-        Ok(slot.as_ref().and_then(|it| it.get(folder)).cloned())
+        slot.as_ref().map_or(Ok(None), |it| Ok(it.get(folder)?.cloned()))
     }
 
     fn environment(&self) -> Result<Option<Arc<Environment>>> {

@@ -22,7 +22,7 @@ use crate::{
     inherited::{StandIn, Withheld},
     look,
     marks::{marked, marked_command},
-    syntax::{Script, unquoted},
+    patterns::Patterns,
 };
 
 /// Has bash wait for an empty line before its input. The watcher attaches meanwhile. Starting may also
@@ -61,7 +61,9 @@ impl Bash {
         if !options.watch.unwatched {
             variables.iter_mut().for_each(|(name, value)| mark_if_function(name, value));
         }
-        let has_patterns = options.commands().any(|it| !patterns_in(it).is_empty());
+        let patterns = Vec::from_iter(options.commands().map(|it| Patterns::of(it)));
+        let has_patterns =
+            patterns.iter().any(|it| !it.known.is_empty()) && patterns.iter().all(|it| it.are_all);
         let folders = (!options.watch.unwatched)
             .then(|| folders.clone().with_links_in(cx.shared_dir()).with_patterns(has_patterns));
         let names = options.shared.iter().filter_map(|it| it.file_name());
@@ -85,7 +87,7 @@ impl Bash {
         command.arg0("bash").args(["--norc", "-c"]).env_clear().envs(&self.variables);
         // All on one line, so that the shell's messages give the command's own line numbers.
         let text = match self.folders {
-            Some(_) => self.prologue() + &marked_command(script),
+            Some(_) => self.check_of_start_up(script) + &self.prologue() + &marked_command(script),
             None => unwatched_prologue() + script,
         };
         match &self.start_up {
@@ -96,6 +98,20 @@ impl Bash {
                 .args([OsStr::new("bash"), text.as_ref(), file, self.program.as_ref()]),
         };
         command
+    }
+
+    /// `$BASH_ENV` may define a function that a `script` calls, or change what its patterns fit. The shell then lists the
+    /// working folder before it has begun the script, which counts in full.
+    fn check_of_start_up(&self, script: &str) -> String {
+        let patterns = self.start_up.as_ref().map(|_| Patterns::of(script));
+        let Some(Patterns { called, .. }) =
+            patterns.filter(|it| it.are_all && !it.known.is_empty())
+        else {
+            return String::new();
+        };
+        let defined = called.iter().map(|it| format!("builtin declare -F -- {it} || "));
+        let options = "builtin shopt -q dotglob || builtin shopt -q nocaseglob";
+        format!("if {}{options}; then : *; fi >/dev/null; ", String::from_iter(defined))
     }
 
     /// Has the watcher judge this shell's pipelines. A trap tells it of last stages that have no mark or
@@ -145,17 +161,6 @@ pub fn add_words_of(text: &str, words: &mut BTreeSet<String>) {
             words.insert(function);
         }
     }
-}
-
-/// See [`Watching::patterns`](logstep_api::Watching::patterns).
-pub fn patterns_in(script: &str) -> Vec<String> {
-    let words = Vec::from_iter(Script::parse(script).arguments.into_iter().map(|it| &script[it]));
-    let is_pattern = |&(before, word): &(&&str, &&str)| {
-        let is_expanded = !word.contains(['\'', '"', '\\']) || *before == "-name";
-        is_expanded && (word.contains(['*', '?']) || word.contains('[') && word.contains(']'))
-    };
-    let patterns = [&""].into_iter().chain(&words).zip(&words).filter(is_pattern);
-    patterns.map(|(_, word)| unquoted(word.trim_start_matches("./"))).collect()
 }
 
 /// Whether a `text` has a word, and not for the variable of that name that a login or a site sets.

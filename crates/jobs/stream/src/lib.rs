@@ -18,6 +18,7 @@ mod lines;
 mod look;
 mod marks;
 mod memory;
+mod patterns;
 mod placeholders;
 mod read;
 mod recollection;
@@ -217,7 +218,7 @@ impl Job for Stream {
             patterns: self
                 .options
                 .commands()
-                .flat_map(|script| bash::patterns_in(script))
+                .flat_map(|script| patterns::Patterns::of(script).known)
                 .collect(),
             checks_finished: true,
         })

@@ -1,6 +1,7 @@
 //! How much memory a running command holds, for the report and for its limit.
 
 use std::{
+    collections::HashSet,
     fs,
     time::{Duration, Instant},
 };
@@ -35,18 +36,21 @@ fn peak_of_tree(pid: u32) -> u64 {
     own + children.split_whitespace().flat_map(str::parse).map(peak_of_tree).sum::<u64>()
 }
 
-/// What a process and its descendants now hold, if that is over a `limit`. Mapped files do not count, since the kernel
+/// What some `processes` and their descendants now hold, if that is over a `limit`. Mapped files do not count, since the kernel
 /// can drop those, and what forks share counts once.
-pub fn held_beyond(limit: u64, pid: u32) -> Option<u64> {
-    let (mut tree, mut next) = (vec![pid], 0);
+pub fn held_beyond(limit: u64, processes: Vec<u32>) -> Option<u64> {
+    let (mut tree, mut next, mut sharing) = (processes, 0, HashSet::new());
+    let mut known = HashSet::<_>::from_iter(tree.clone());
     while let Some(&pid) = tree.get(next) {
         let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
         let children: String =
             threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
         let children = children.split_whitespace().flat_map(str::parse::<u32>);
-        tree.extend(children.filter(|&it| !logstep_watch::share_memory(pid, it)));
+        sharing.extend(children.clone().filter(|&it| logstep_watch::share_memory(pid, it)));
+        tree.extend(children.filter(|&it| known.insert(it)));
         next += 1;
     }
+    tree.retain(|it| !sharing.contains(it));
     let resident = |pid: &u32| bytes_in(*pid, "status", &["RssAnon:", "RssShmem:"]);
     // This walks each process's pages, so it comes second.
     let share = |pid: &u32| resident(pid).min(bytes_in(*pid, "smaps_rollup", &["Pss:"]));

@@ -83,6 +83,8 @@ pub struct Script {
     pub in_documents: Vec<Substitution>,
     /// The words that bash expands to the names of files, if they have wildcards.
     pub arguments: Vec<Span>,
+    /// Those of them that name a command.
+    pub names: Vec<Span>,
     /// The place of each `{` for which a variable could stand as text. So none is listed in a sum, in `${...}`, or in a
     /// here-document whose end is quoted.
     pub braces: BTreeMap<usize, Quoting>,

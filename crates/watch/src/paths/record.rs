@@ -55,7 +55,7 @@ impl Paths {
     }
 
     fn take_answers_and_listings(&mut self) -> Vec<Use> {
-        let (mut uses, is_full) = (Vec::new(), mem::take(&mut self.has_full_listing));
+        let (mut uses, is_full) = (Vec::new(), mem::take(&mut self.full_listings) > 0);
         for Use { path, version } in mem::take(&mut self.uses) {
             let is_changed = self.is_changed(&path);
             let version = match version {

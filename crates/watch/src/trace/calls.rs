@@ -14,8 +14,16 @@ pub const SYS_GETXATTRAT: c_long = 464;
 pub const SYS_LISTXATTRAT: c_long = 465;
 pub const SYS_REMOVEXATTRAT: c_long = 466;
 
+/// Those of `ioctl` that change a file which is open only for reading. They set its flags and its generation, as `chattr`
+/// does in two sizes and by two names, its project, its encryption policy, and `fs-verity`.
+#[rustfmt::skip]
+pub const CHANGING_REQUESTS: [u32; 9] = [
+    0x4008_6602, 0x4004_6602, 0x4008_7602, 0x4004_7602, 0x4008_6604, 0x4004_6604, 0x401c_5820, 0x800c_6613, 0x4080_6685,
+];
+
 const CREATE: Access = Access::CREATE;
 const REPLACE: Access = Access::Name { present: Some(Change::Write), absent: Some(Change::Write) };
+const TAKE_IF_FREE: Access = Access::Name { present: None, absent: Some(Change::Write) };
 pub const REMOVE: Access = Access::Name { present: Some(Change::Remove), absent: None };
 
 /// What a stopped call is about to do.
@@ -64,6 +72,8 @@ pub struct Target {
     pub spares_link: bool,
     /// It gives the file a further name.
     pub is_linked: bool,
+    /// The address of the target of the symbolic link that it makes.
+    pub leads_to: Option<u64>,
     /// What it is about to set, if that may be so already.
     pub setting: Option<Setting>,
     /// Even a name that starts with `/` starts from the descriptor.
@@ -99,6 +109,7 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
             is_run: false,
             spares_link: false,
             is_linked: false,
+            leads_to: None,
             setting: None,
             is_rooted: false,
             questions: Vec::new(),
@@ -132,6 +143,8 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
             ..it
         })
     };
+    let symlink =
+        |name: Option<Target>| one(name.map(|it| Target { leads_to: Some(arguments[0]), ..it }));
     let attributes = Access::SetAttributes;
     let set = |target: Option<Target>, to| target.map(|it| Target { setting: Some(to), ..it });
     let mode = |place: usize| Setting::Mode(arguments[place] as u32);
@@ -176,6 +189,9 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         SYS_utime | SYS_utimes | SYS_chown => Call::Fenced(path(0, attributes)),
         SYS_lchown => Call::Fenced(of_link(path(0, attributes))),
         SYS_utimensat | SYS_futimesat if arguments[1] == 0 => Call::Fenced(open_file(attributes)),
+        SYS_ioctl if CHANGING_REQUESTS.contains(&(arguments[1] as u32)) => {
+            Call::Fenced(open_file(attributes))
+        }
         SYS_fchown => Call::Fenced(set(open_file(attributes), owner(1))),
         SYS_futimesat => Call::Fenced(path_at(0, attributes)),
         SYS_utimensat => Call::Fenced(with_flags(path_at(0, attributes), int(3))),
@@ -191,11 +207,14 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         SYS_getdents | SYS_getdents64 => one(open_file(Access::List)),
         SYS_mkdir | SYS_mknod => one(path(0, CREATE)),
         SYS_mkdirat | SYS_mknodat => one(path_at(0, CREATE)),
-        SYS_symlink => one(path(1, CREATE)),
-        SYS_symlinkat => one(path_at(1, CREATE)),
+        SYS_symlink => symlink(path(1, CREATE)),
+        SYS_symlinkat => symlink(path_at(1, CREATE)),
         SYS_link => Call::Paths([linked(path(0, Access::Read), 0), path(1, CREATE)]),
         SYS_linkat => Call::Paths([linked(path_at(0, Access::Read), int(4)), path_at(2, CREATE)]),
         SYS_rename => Call::Paths([path(0, REMOVE), path(1, REPLACE)]),
+        SYS_renameat2 if arguments[4] as u32 & RENAME_NOREPLACE != 0 => {
+            Call::Paths([path_at(0, REMOVE), path_at(2, TAKE_IF_FREE)])
+        }
         SYS_renameat | SYS_renameat2 => Call::Paths([path_at(0, REMOVE), path_at(2, REPLACE)]),
         SYS_unlink | SYS_rmdir => one(path(0, Access::Unlink)),
         SYS_unlinkat => one(path_at(0, Access::Unlink)),

@@ -1,6 +1,12 @@
 //! Puts a stopped call to the [fence](crate::fence), and does as that says.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::Path, rc::Rc};
+use std::{
+    ffi::OsStr,
+    fs, io,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::Path,
+    rc::Rc,
+};
 
 use logstep_api::{Change, Context, Unwritable};
 use rustix::io::Errno;
@@ -29,7 +35,10 @@ impl Tracer<'_> {
         let Some(named) = self.locate(tracee, target.folder, name) else { return Ok(None) };
         let &Target { access, spares_link, is_linked, .. } = target;
         let Some(mut fence) = self.tree.fence() else { return Ok(Some((named, access))) };
-        let request = Request { named: &named, access, spares_link, is_linked, thread: tracee.0 };
+        let leads_to = target.leads_to.and_then(|it| tracee.read_string(it).ok());
+        let leads_to = leads_to.as_deref().map(|it| Path::new(OsStr::from_bytes(it)));
+        let request =
+            Request { named: &named, access, spares_link, is_linked, leads_to, thread: tracee.0 };
         let mut ruling = match fence.judge(&request) {
             Ok(ruling) => ruling,
             Err(error) => {

@@ -5,7 +5,9 @@ use std::ops::{Range, RangeInclusive};
 use libc::*;
 
 use super::{
-    calls::{SYS_GETXATTRAT, SYS_LISTXATTRAT, SYS_REMOVEXATTRAT, SYS_SETXATTRAT},
+    calls::{
+        CHANGING_REQUESTS, SYS_GETXATTRAT, SYS_LISTXATTRAT, SYS_REMOVEXATTRAT, SYS_SETXATTRAT,
+    },
     tracee::FOREIGN_CALL,
 };
 use crate::mark::SECOND_DESCRIPTOR;
@@ -46,6 +48,7 @@ const NUMBER: u32 = 0;
 const ARCHITECTURE: u32 = 4;
 const UPPER_HALF_OF_ADDRESS: u32 = 12;
 const FIRST_ARGUMENT: u32 = 16;
+const SECOND_ARGUMENT: u32 = 24;
 
 const ALLOW: sock_filter = answer(SECCOMP_RET_ALLOW);
 const STOP: sock_filter = answer(SECCOMP_RET_TRACE);
@@ -66,6 +69,9 @@ pub fn basic() -> Vec<sock_filter> {
         ALLOW,
         STOP,
     ]);
+    let requests = Vec::from_iter(allow_all_but(&CHANGING_REQUESTS.map(c_long::from)));
+    filter.push(skip_unless(BPF_JEQ, SYS_ioctl as u32, requests.len() as u8 + 2));
+    filter.extend([load(SECOND_ARGUMENT)].into_iter().chain(requests).chain([STOP]));
     filter.extend(allow_all_but(&STOPPED));
     filter.push(STOP);
     filter
@@ -107,7 +113,7 @@ fn regions_around(code: &[Range<u64>]) -> Vec<RangeInclusive<u32>> {
     regions
 }
 
-/// For a call whose number has been loaded.
+/// For a call whose number or request has been loaded.
 fn allow_all_but(calls: &[c_long]) -> impl Iterator<Item = sock_filter> {
     let distances = (1..=calls.len() as u8).rev();
     calls.iter().zip(distances).map(|(&it, far)| skip_if(BPF_JEQ, it as u32, far)).chain([ALLOW])

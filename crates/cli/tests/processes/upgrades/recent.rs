@@ -165,6 +165,20 @@ fn overwrite_says_why_it_leaves_a_campaign_of_another_caller_version() {
 }
 
 #[test]
+fn no_task_lists_tmp_beside_those_of_d638dbd3_without_the_users_word() {
+    let Some(project) = Project::unpack_with_todays_build("d638dbd3", "stream") else { return };
+    project.sh("echo 'ls /tmp >/dev/null' >>map.sh");
+    let stream = format!("{AS_BEFORE} {STREAM} --output half --assume-unchanged map.sh");
+    // The first of these is an earlier launch for the second.
+    for _ in 0..2 {
+        let said = project.sh(&format!("! {stream} 2>&1"));
+        assert!(said.contains("--assume-unchanged /tmp"), "{said}");
+    }
+    project.sh(&format!("{stream} --assume-unchanged /tmp"));
+    assert_eq!(project.sh("cat half/part-*"), project.sh("cat done/part-*"));
+}
+
+#[test]
 fn tasks_that_have_listed_tmp_under_4d26361e_get_no_others_beside_them_without_the_users_word() {
     let Some(project) = Project::unpack_with_todays_build("4d26361e", "stream") else { return };
     let stream = STREAM.replace("sh map.sh", "ls /tmp/*.staged >/dev/null 2>&1; sh map.sh");

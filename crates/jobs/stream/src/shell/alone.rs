@@ -26,11 +26,9 @@ impl Shell<'_> {
         let (mut cpu, mut idle) = (CpuWatch::new(running.pid), Duration::ZERO);
         let (mut weighed, mut was_over) = (Instant::now(), false);
         running.finish_with(|running| {
-            if let Some(most) =
-                most_bytes.filter(|_| !running.exited && weighed.elapsed() > MEMORY_PERIOD)
-            {
+            if let Some(most) = most_bytes.filter(|_| weighed.elapsed() > MEMORY_PERIOD) {
                 // Its processes are not all weighed at one moment, so what one passes to another may count twice.
-                let held = held_beyond(most, running.pid);
+                let held = held_beyond(most, running.processes());
                 if let Some(held) = held.filter(|_| was_over) {
                     let (held, option) = (held.div_ceil(1 << 20), self.option);
                     let how = format!(

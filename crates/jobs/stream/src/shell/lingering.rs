@@ -47,6 +47,13 @@ impl Running<'_> {
         }
     }
 
+    /// The shell, or else what it has left. A watcher also knows the orphans of a shell that still runs.
+    pub(super) fn processes(&self) -> Vec<u32> {
+        let knows_others = self.exited || self.child.watcher().is_some();
+        let others = if knows_others { self.left_running() } else { Vec::new() };
+        others.into_iter().map(|it| it.0).chain((!self.exited).then_some(self.pid)).collect()
+    }
+
     /// Each with its name.
     fn left_running(&self) -> Vec<(u32, String)> {
         if let Some(watcher) = self.child.watcher() {

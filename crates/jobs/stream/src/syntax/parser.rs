@@ -32,6 +32,7 @@ pub struct Parser<'a> {
     found: Vec<Substitution>,
     in_documents: Vec<Substitution>,
     arguments: Vec<Span>,
+    names: Vec<Span>,
     braces: BTreeMap<usize, Quoting>,
     /// This is in a sum, a subscript or the like, where quotes have other rules.
     is_in_bracket: bool,
@@ -51,6 +52,7 @@ impl<'a> Parser<'a> {
         while let Ok(statement) = parser.next_statement() {
             script.in_documents.append(&mut parser.in_documents);
             script.arguments.append(&mut parser.arguments);
+            script.names.append(&mut parser.names);
             script.braces.append(&mut parser.braces);
             let Some(statement) = statement else {
                 script.is_whole = parser.rest().is_empty();
@@ -138,6 +140,7 @@ impl<'a> Parser<'a> {
         }
         self.require(end > start)?;
         self.arguments.extend_from_slice(&words);
+        self.names.extend(words.first().cloned());
         Ok(Command {
             span: start..end,
             before_redirections: redirected.unwrap_or(end),
@@ -274,7 +277,9 @@ impl<'a> Parser<'a> {
         self.note_braces(self.at..self.at + descriptor.len(), Quoting::Bare);
         self.at += descriptor.len() + operator.len();
         self.skip_blanks();
-        let target = &self.text[self.word()?];
+        let word = self.word()?;
+        self.arguments.extend(Some(word.clone()).filter(|_| !operator.starts_with("<<")));
+        let target = &self.text[word];
         if ["<<", "<<-"].contains(&operator) {
             self.braces.split_off(&(self.at - target.len()));
             self.awaited.push(Document {

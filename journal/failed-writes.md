@@ -25,7 +25,7 @@ The error reaches the engine as one of its own storage, so a full shared disk is
 
 ## What it costs
 
-MEASURED
+Each such write takes two stops, so the cost goes by the number of writes, and not by their bytes.
 
 ## What it does not see
 

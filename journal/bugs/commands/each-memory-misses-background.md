@@ -6,8 +6,8 @@
 
 **Cause.** Only the shell's descendants were weighed, and only while it ran.
 
-**Fix.** All the processes that the watcher knows are weighed, until the last has ended. Files in a `$TMPDIR` that lies in memory are still not.
+**Fix.** All the processes that the watcher knows are weighed, until the last has ended. So are the files in a `$TMPDIR` that lies in memory.
 
-**Test.** `each::so_is_what_outlives_its_shell`.
+**Tests.** `each::so_is_what_outlives_its_shell`, and the next.
 
-**Cost.** None.
+**Cost.** Such a `$TMPDIR` is listed four times a second.

@@ -13,3 +13,4 @@
 - [Two needless refusals of a campaign that 0.1.0 began](upgrade-two-refusals-of-old-campaigns.md)
 - [Reads that no run has seen, or that no record names, cannot be missed](reads-that-no-run-has-seen.md)
 - [Bytes that change without a sign reach the output](bytes-that-change-without-a-sign.md)
+- [One sick host fails the samples of `--each`](one-sick-host-fails-each.md)

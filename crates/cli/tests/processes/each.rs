@@ -286,6 +286,34 @@ fn so_is_what_outlives_its_shell() {
 }
 
 #[test]
+fn and_so_are_its_temporary_files_if_they_lie_in_memory() {
+    let job = with_command("n=head -c 9M /dev/zero >$TMPDIR/f; sleep 600");
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    job.sh("sh sheet A");
+    let variable = format!("TMPDIR={}", folder.path().display());
+    let host = job.start_under(&["env", &variable], "--memory 1GiB --each-memory n=8MiB");
+    host.wait().assert_refused(&["it holds", "$TMPDIR"]);
+}
+
+/// See `journal/bugs/open/one-sick-host-fails-each.md`.
+#[test]
+#[should_panic(expected = "a sample is blamed for its host")]
+fn a_command_that_crashes_on_one_host_alone_is_run_on_another() {
+    let job = with_command("n=[ $HOSTNAME != sick ] || kill -ILL $$; echo >{out}/n");
+    let hosts = Job::loopback_hosts(2);
+    let hosts = [(0, "sound"), (1, "sick")].map(|(index, name)| {
+        let options = format!("{hosts} --host-index {index} --nodes 1");
+        job.start_under(&["env", &format!("HOSTNAME={name}")], &options)
+    });
+    let [sound, _] = hosts.map(Host::wait);
+    assert!(
+        !sound.stderr.contains("--each n on sample") || sound.status.success(),
+        "a sample is blamed for its host"
+    );
+    sound.assert_success();
+}
+
+#[test]
 fn a_closed_folder_on_the_path_is_passed_over() {
     let job = with_command("n=echo word | cat >{out}/word");
     job.sh("sh sheet A; mkdir -m 0 closed");

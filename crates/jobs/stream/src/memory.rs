@@ -3,6 +3,8 @@
 use std::{
     collections::HashSet,
     fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
     time::{Duration, Instant},
 };
 
@@ -56,6 +58,21 @@ pub fn held_beyond(limit: u64, processes: Vec<u32>) -> Option<u64> {
     let share = |pid: &u32| resident(pid).min(bytes_in(*pid, "smaps_rollup", &["Pss:"]));
     let is_over = tree.iter().map(resident).sum::<u64>() > limit;
     is_over.then(|| tree.iter().map(share).sum()).filter(|&it| it > limit)
+}
+
+/// What the files below a `folder` take, if that lies in memory.
+pub fn held_in(folder: &Path) -> u64 {
+    const TMPFS: i64 = 0x0102_1994;
+    let is_in_memory = rustix::fs::statfs(folder).is_ok_and(|it| it.f_type == TMPFS);
+    let (mut due, mut bytes) = (Vec::from_iter(is_in_memory.then(|| folder.to_owned())), 0);
+    while let Some(folder) = due.pop() {
+        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+            let Ok(found) = entry.metadata() else { continue };
+            bytes += found.blocks() * 512 / found.nlink().max(1);
+            due.extend(found.is_dir().then(|| entry.path()));
+        }
+    }
+    bytes
 }
 
 /// The sum of some `fields` in a process's `file`.

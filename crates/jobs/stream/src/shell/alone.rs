@@ -9,7 +9,7 @@ use logstep_api::{CpuWatch, Use};
 use logstep_timing::OVERDUE;
 
 use super::Shell;
-use crate::memory::held_beyond;
+use crate::memory::{held_beyond, held_in};
 
 /// A tool may wait so long, as for a container or a licence, before it is taken for stalled.
 const LONGEST_IDLE: Duration = Duration::from_secs(600);
@@ -28,11 +28,14 @@ impl Shell<'_> {
         running.finish_with(|running| {
             if let Some(most) = most_bytes.filter(|_| weighed.elapsed() > MEMORY_PERIOD) {
                 // Its processes are not all weighed at one moment, so what one passes to another may count twice.
-                let held = held_beyond(most, running.processes());
+                let in_files = held_in(&self.cx.temp_dir()?);
+                let held = held_beyond(most.saturating_sub(in_files), running.processes());
+                let held = held.map(|it| it + in_files);
                 if let Some(held) = held.filter(|_| was_over) {
                     let (held, option) = (held.div_ceil(1 << 20), self.option);
+                    let part = if in_files > 0 { ", with its files in $TMPDIR" } else { "" };
                     let how = format!(
-                        "it holds {held} MiB: raise its {option}-memory, or have it use less"
+                        "it holds {held} MiB{part}: raise its {option}-memory, or have it use less"
                     );
                     return running.fail(&how, None);
                 }

@@ -71,6 +71,7 @@ a MooseFS file server on one machine.
 - [What a Python job uses](python-scripts.md): the script under watch, and one host that writes.
 - [Pure steps and one driver](python-one-driver.md): what replaced the history of a script's files, and the successor of a lost first host.
 - [Steps that change host paths](python-host-paths.md): why a list of paths, and not a ban on resuming.
+- [How a Python step's outcome reaches the script](python-outcomes.md): why a failed step keeps its number, and a refusal ends the job.
 - [Tables as a unit](python-tables.md): buckets, samples, large values in memory, and the targets that were missed.
 - [What `stream` got wrong](stream-correctness.md): failing pipelines, compressed input and edited scripts.
 - [Encrypting the links](encryption.md): a key for each link, from the handshake that we had.

@@ -41,13 +41,15 @@ At first only the job's own deeds counted, for the reason in that table. But scr
 Nothing tells a log that was removed on purpose from a result, so both are now refused, and `assume_unchanged` is the user's word. To refuse only if something later looks there would miss the files that are the job's product.
 
 As each call ends, its node notes which of the paths that it has changed are there, and which it has taken away. The lead looks at those that some call has left and none has taken away: a lock or a draft is not missed.
-That is one more line for each file, and one look at it in a resume. Only absence and emptiness count, since several tasks may write one file, and nothing says which came last.
-A host's own disk counts only if the launch has one host. With more, no script could have found all the files there in the first place.
+That is one more line for each file, and one look at it in a resume. Several tasks may write one file, and nothing says which came last. So it counts as lost if it is gone, or shorter than any call has left it.
+As the step ends, the lead also notes what only killed attempts have left, since a retry may have found that and done nothing.
+Of the hosts' own disks, the lead looks at what tasks on its own machine have left. To refuse for the others would bar nearly every resume of a job with a local cache.
 
 ## What is not promised
 
-- Others' edits there, short of emptying a file.
-- A file that a killed attempt has made, and that its retry has only found.
+- Others' edits there, short of cutting a file.
+- The own disks of other machines than the lead's.
+- A file that only a killed attempt has made, while its step is unfinished.
 - What the tasks of d638dbd3 have written, since they left no list.
 - The script's clearing is not stopped, so the refusal can come after the work is lost. To stop it would take the history of the script's files again.
 

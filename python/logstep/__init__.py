@@ -17,7 +17,7 @@ from . import _restart
 
 _restart.at_import()
 
-from ._errors import JobFailed
+from ._errors import JobAborted, JobFailed
 from ._job import Job
 from ._keys import Key
 from ._lead import guard_script, is_first_host
@@ -27,4 +27,4 @@ from ._task_files import out
 guard_script()
 del guard_script
 
-__all__ = ["Job", "JobFailed", "Key", "Result", "is_first_host", "out", "read"]
+__all__ = ["Job", "JobAborted", "JobFailed", "Key", "Result", "is_first_host", "out", "read"]

@@ -6,13 +6,13 @@ import io
 import math
 import os
 import pickle
-import re
 import sys
 import traceback
 from itertools import islice
 from typing import Any, Callable, Iterable, Iterator
 
 from . import _classes, _keys, _task_files
+from ._draining import drained
 from ._objects import is_a
 from ._result import Result
 from ._trail import Trail
@@ -36,9 +36,6 @@ _FOREIGN_ORDER = b"\x8c\x01>" if sys.byteorder == "little" else b"\x8c\x01<"
 
 Frames = Iterator["tuple[bytes, bytes]"]
 Function = Callable[..., Any]
-_READ_ONLY = "A global array is read-only in a worker: use its `.copy()` there"
-# For code that may only ask for an array as if to write it.
-WANTS_WRITABLE = f"{_READ_ONLY}, even if only to read it"
 
 
 class Failure(Exception):
@@ -49,9 +46,6 @@ class Failure(Exception):
         frames = traceback.extract_tb(error.__traceback__)
         own = [it for it in frames if os.path.dirname(it.filename) != os.path.dirname(__file__)]
         lines = traceback.format_list(own) + traceback.format_exception_only(type(error), error)
-        if not isinstance(error, OSError) and re.search("read-?only|not writ", lines[-1]):
-            is_a_write = re.search("(destination|output array) is read-only", lines[-1])
-            lines.append(_READ_ONLY if is_a_write else WANTS_WRITABLE)
         heading = "Traceback (most recent call last):\n"
         super().__init__(f"{call} {argument!r:.200} raised\n{heading}{''.join(lines).rstrip()}")
 
@@ -67,7 +61,7 @@ class Tasks:
             )
         if chunksize is not None and (isinstance(source, Result) or chunksize < 1):
             raise ValueError("`chunksize` must be positive, and `tasks` a sequence and no Result")
-        self.source = source if isinstance(source, Result) else list(source)
+        self.source = source if isinstance(source, Result) else drained(source)
         self._chunksize = chunksize
 
     def count(self) -> int:

@@ -13,10 +13,11 @@ from contextlib import suppress
 from pathlib import Path
 
 from . import _classes
-from ._storage import digest, make_folder, names_in
+from ._storage import digest, exists, make_folder, names_in, refresh_name
 
 # A step that goes on after failures may have millions, and its error describes only the first.
 _EXCEPTIONS_KEPT = 1000
+_WANTS_WRITABLE = ".wants-writable"
 
 
 class Causes:
@@ -34,6 +35,16 @@ class Causes:
                 draft = self._folder / f".{os.urandom(8).hex()}"
                 draft.write_bytes(pickle.dumps((heading, _classes.dumps(error))))
                 draft.replace(self._folder / digest(heading))
+
+    def ask_for_writable_arrays(self) -> None:
+        """In a worker, whose call may have failed only for want of those."""
+        with suppress(OSError):
+            make_folder(self._folder)
+            (self._folder / _WANTS_WRITABLE).touch()
+
+    def want_writable_arrays(self) -> bool:
+        refresh_name(sign := self._folder / _WANTS_WRITABLE)
+        return exists(sign)
 
     def find(self, message: str) -> BaseException | None:
         """The exception of the first call that the engine's message reports."""

@@ -13,6 +13,7 @@ import pickle
 import random
 import re
 import sys
+import traceback
 import zlib
 from contextlib import suppress
 from functools import partial
@@ -53,6 +54,9 @@ _CHANGED = (
     "a function changes `{}`, which neither other workers nor the script will see. "
     "Unless it is a cache, yield the change as a pair instead"
 )
+_READ_ONLY = "\nA global array is read-only in a worker: use its `.copy()` there"
+# For code that may only ask for an array as if to write it.
+WANTS_WRITABLE = f"{_READ_ONLY}, even if only to read it"
 
 
 def is_generator(thing: Any) -> bool:
@@ -250,6 +254,7 @@ class Watch:
         # Each is a warning, what to look at after a call, and how that looked before the first.
         self._doubts: list[tuple[str, Callable[[], Any], Any]] = []
         # A byte for each doubt. All workers share them, so that one warning does for the host.
+        self._has_protected = False
         self._has_warned = mmap.mmap(-1, len(self._renewed) + len(variables))
 
     def protect_arrays(self, *, lends_all: bool) -> None:
@@ -272,7 +277,16 @@ class Watch:
             if (lends_all or room >= 0 and array.flags.forc) and not _is_mapped(array):
                 self._writable.append((name, array, _content_of(array)))
             else:
-                array.flags.writeable = False
+                array.flags.writeable, self._has_protected = False, True
+
+    def advice_on(self, error: BaseException) -> str:
+        """If it may come of an array that is protected. Compiled code tells that only in words."""
+        words = "".join(traceback.format_exception_only(type(error), error))
+        if not self._has_protected or isinstance(error, OSError):
+            return ""
+        if re.search("(destination|output array) is read-only", words):
+            return _READ_ONLY
+        return WANTS_WRITABLE if re.search("read-?only|not write?able", words) else ""
 
     def start(self) -> None:
         """In a new worker. Any library may draw from the global generators, so they are renewed."""

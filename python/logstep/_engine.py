@@ -11,13 +11,14 @@ import signal
 import socket
 import subprocess
 import time
+from collections import deque
 from contextlib import ExitStack, contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import Any, Iterable, Iterator, NamedTuple
+from typing import Any, BinaryIO, Iterable, Iterator, NamedTuple
 
 from . import _stops, _watcher
-from ._errors import JobFailed, say
+from ._errors import JobAborted, JobFailed, say
 from ._program import program
 
 # A step that takes less shows no progress. Otherwise a loop of short ones would fill the screen.
@@ -29,6 +30,9 @@ _LATER_START_WAIT = f"{_LATER_START_SECONDS}s"
 _SIGACTION_BYTES = 256
 # Starts the watcher's last line, which has the engine's exit status or minus its signal.
 _END = b"\0end "
+# As `CALLS_FAILED` in options.rs.
+_CALLS_FAILED = 3
+_LINES_KEPT = 20
 
 
 def _module_digest() -> str:
@@ -84,7 +88,7 @@ class Series:
         return self._has_begun or not is_saved
 
     def run_step(self, arguments: list[str], lists: dict[str, Any], *, overwrites: bool) -> None:
-        """Raises SystemExit if the step is stopped, and JobFailed if it fails.
+        """Raises SystemExit if the step is stopped, and JobFailed or JobAborted if it fails.
 
         Each of the `lists` is passed in a file, by the flag of its name.
         """
@@ -97,7 +101,7 @@ class Series:
             arguments = [*arguments, *flags(options)]
             self._has_begun = True
             self.wait_no_longer()
-            _run_engine(arguments)
+            _run_engine(arguments, files.enter_context(open(os.memfd_create("logstep-account"), "rb")))
 
     def close(self) -> None:
         self._is_open = False
@@ -128,13 +132,13 @@ def has_saved_tasks(state: str) -> bool:
     """Of a step. In doubt, it has, and so has one that may save some at any moment."""
     try:
         status = json.loads(_ask("status", "--json", state))
-    except JobFailed:
+    except JobAborted:
         return True
     return bool(status["saved_tasks"]) or status["state"] == "running"
 
 
 def verify(folder: Path) -> None:
-    """Raises JobFailed unless all its files are as its list of checksums says."""
+    """Raises JobAborted unless all its files are as its list of checksums says."""
     _ask("verify", folder)
 
 
@@ -167,7 +171,7 @@ def umask_of(step: str, place: Place) -> Iterator[None]:
 
 def clear_up_after(step: str) -> None:
     """A launch may have been killed between finishing it and deleting its work."""
-    with suppress(OSError, JobFailed):
+    with suppress(OSError, JobAborted):
         if os.listdir(f"{step}.state/runs"):
             _ask("python-folder", "clear-up", f"{step}.state")
 
@@ -202,7 +206,7 @@ def _ask(*arguments: str | Path, lines: Iterable[str] = ()) -> bytes:
     answer = subprocess.run(command, input=text, capture_output=True, check=False)
     said = answer.stderr.decode(errors="replace")
     if answer.returncode != 0:
-        raise JobFailed(said.strip() or f"`logstep {arguments[0]}` gave {answer.returncode}")
+        raise JobAborted(said.strip() or f"`logstep {arguments[0]}` gave {answer.returncode}")
     say(said)
     return answer.stdout
 
@@ -223,9 +227,10 @@ def flags(options: dict[str, Any]) -> list[str]:
     return words
 
 
-def _run_engine(arguments: list[str]) -> None:
+def _run_engine(arguments: list[str], account: BinaryIO) -> None:
+    arguments = [*arguments, f"--account=/proc/{os.getpid()}/fd/{account.fileno()}"]
     digests = f"--module={_MODULE_DIGEST}", f"--program={_program_digest()}"
-    started, said, engine, stop_signal = time.monotonic(), [], None, 0
+    started, said, engine, stop_signal = time.monotonic(), deque(maxlen=_LINES_KEPT), None, 0
 
     def forward(number: int) -> None:
         nonlocal stop_signal
@@ -242,16 +247,19 @@ def _run_engine(arguments: list[str]) -> None:
             if stop_signal:
                 forward(stop_signal)
             while (line := lines.readline()) and not line.startswith(_END):
-                said = [*said[-200:], _in_plain_words(line.decode(errors="replace"))]
+                said.append(_in_plain_words(line.decode(errors="replace")))
                 is_news = line.startswith(b"logstep: warning:") or b"going on from phase" in line
                 if is_news or time.monotonic() > started + _QUIET_SECONDS:
                     say(said[-1])
             status = int(line[len(_END) :]) if line else _watcher.answer_in(line)
     if status == _stops.STOPPED or stop_signal:
         _stops.stop()
-    if status != 0:
-        cause = ("\n" + "".join(said)).rpartition("\nlogstep: ")[2].strip()
-        raise JobFailed(cause if status > 0 else f"the engine was killed by signal {-status}")
+    if status < 0:
+        raise JobAborted(f"the engine was killed by signal {-status}")
+    if status > 0:
+        # There is no account of wrong options, nor for a script that shares another's engine.
+        cause = _in_plain_words(account.read().decode(errors="replace")) or "".join(said).strip()
+        raise (JobFailed if status == _CALLS_FAILED else JobAborted)(cause)
 
 
 def _in_plain_words(line: str) -> str:

@@ -11,10 +11,18 @@ STOPPED = 75
 
 
 class JobFailed(RuntimeError):
-    """A step failed or was refused. Its saved work is kept.
+    """One of a step's functions has failed for good. The script may catch this, and go on.
 
-    If a function raised an exception, the message has the traceback and the task, and `__cause__`
+    If the function raised an exception, the message has the traceback and the task, and `__cause__`
     is that exception, provided that it pickles.
+    """
+
+
+class JobAborted(RuntimeError):
+    """logstep refuses to go on, or cannot. The message says what to do, and saved work is kept.
+
+    It says nothing of a step's functions. So a job whose `run` has raised it takes no further step,
+    and makes no output.
     """
 
 
@@ -25,7 +33,7 @@ def reporting_storage() -> Iterator[None]:
     except OSError as error:
         is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
         remedy = "make room" if is_full else "check this host's mounts"
-        raise JobFailed(f"{error}: {remedy}, and run the script again") from error
+        raise JobAborted(f"{error}: {remedy}, and run the script again") from error
 
 
 def say(text: str) -> None:

@@ -21,7 +21,7 @@ from types import CellType, CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, Callable, Iterable
 
 from . import _classes, _common, _salt
-from ._errors import JobFailed
+from ._errors import JobAborted
 from ._objects import LOCKS, NotUnderstood, essence, is_a
 from ._own_code import (
     Uses,
@@ -48,6 +48,7 @@ _REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval", "exec", "attrge
 _EXPRESSION = re.compile(r"[@{$%<>=*+~(]| [-/] ")
 _SEEKS_BY_INDEX = {"fetch", "pileup", "count", "count_coverage", "mate", "head", "reset"}
 _EXPRESSION_LETTERS = 1 << 16
+_READS_DOCUMENTATION = {"__doc__", "getdoc", "__annotations__", "signature", "get_type_hints"}
 _IMPORTS_BY_STRING = {"import_module", "__import__"}
 # The name under which the salt of Python's hashes counts, for code that may go through a set.
 SALT = "the order of sets"
@@ -91,6 +92,7 @@ class Fingerprint:
         self.cursors: list[tuple[str, Any]] = []
         self.held_files: list[tuple[str, Any]] = []
         self.classes: dict[type, None] = {}
+        self._functions: list[FunctionType] = []
         self.installed: set[str] = set()
         self.names: set[str] = set()
         self.locks: list[tuple[str, Any]] = []
@@ -112,6 +114,7 @@ class Fingerprint:
                 self._queue_module_variables()
                 self._queue_script_variables()
                 self._queue_subclasses()
+                self._queue_documentation()
                 self._queue_variables_in_texts()
         self._add_precision()
         self.rewinds.uses_an_index = bool(self.names & _SEEKS_BY_INDEX)
@@ -160,9 +163,10 @@ class Fingerprint:
                     self.enqueue(vars(module), _qualified(vars(module), name), value)
 
     def _queue_script_variables(self) -> None:
-        """Code that reaches them by a frame or `__import__` may mean any of its words."""
+        """Code that reaches them by a frame or an import may mean any of its words."""
         imports_it = "__main__" in self.texts and self.names & _IMPORTS_BY_STRING
-        scope = vars(sys.modules["__main__"]) if imports_it or "f_globals" in self.names else {}
+        is_reached = imports_it or "__main__" in self.installed or "f_globals" in self.names
+        scope = vars(sys.modules["__main__"]) if is_reached else {}
         for name, value in sorted(scope.items()):
             is_meant = (name in self.names or name in self.texts) and not name.startswith("__")
             if is_meant and (_is_plain(value) or _is_data(value)):
@@ -182,6 +186,16 @@ class Fingerprint:
         for cls in self.classes if "__subclasses__" in self.names else ():
             self.enqueue(cls, f"the subclasses of {cls.__qualname__}", type.__subclasses__(cls))
 
+    def _queue_documentation(self) -> None:
+        """It counts only if the code may read it."""
+        if self.names.isdisjoint(_READS_DOCUMENTATION):
+            return
+        for cls in self.classes:
+            self.enqueue(cls, f"the documentation of {cls.__qualname__}", cls.__doc__)
+        for function in self._functions:
+            name = f"the annotations of {function.__qualname__}"
+            self.enqueue(function, name, function.__annotations__)
+
     def _add_precision(self) -> None:
         """Of the packages that have it as a setting, on which all their results depend."""
         packages = {module.partition(".")[0] for module in self.installed} & sys.modules.keys()
@@ -194,6 +208,7 @@ class Fingerprint:
     def meet_function(self, function: FunctionType) -> None:
         """Queues the variables that one of the user's own functions uses."""
         uses, scope = uses_of(function.__code__), function.__globals__
+        self._functions += [function] if function.__annotations__ else []
         self.names |= uses.names | (
             _words(uses) if uses.names & {"format", "format_map"} else set()
         )
@@ -370,7 +385,7 @@ class _Walk:
         try:
             parts = [kind, essence(thing)]
         except NotUnderstood as error:
-            raise JobFailed(
+            raise JobAborted(
                 f"`{self.variable}` holds a {kind.__module__}.{kind.__qualname__}, which {error}: "
                 "make it inside the function that uses it"
             ) from None

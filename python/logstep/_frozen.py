@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Callable, Iterable, Mapping
 
 from . import _descriptors, _lead, _outline, _restart, _salt
-from ._errors import JobFailed, warn
+from ._errors import JobAborted, warn
 from ._runs import folder_in
 from ._storage import digest, exists, is_recorded, keep, names_in, recall, refresh_name, revise
 from ._watcher import ask
@@ -91,7 +91,7 @@ class Frozen:
         # The user is likely to have meant such a change, so it is not undone in silence.
         if named := [it for it in sorted(parts) if os.environ.get(it) == self._launched.get(it)]:
             changes = "".join(f"\n  {parts[name]}: ${name} has changed" for name in named)
-            raise JobFailed(f"the job has changed:{changes}\n{_REMEDY}")
+            raise JobAborted(f"the job has changed:{changes}\n{_REMEDY}")
         for name in _outline.strings_in_options() - parts.keys():
             differing.pop(name, None)
         if not differing:
@@ -100,7 +100,7 @@ class Frozen:
         # Two unfinished jobs of one script may have begun in two environments.
         is_first_try = _ENTERED not in self._launched
         if path := _lead.changed_path():
-            raise JobFailed(
+            raise JobAborted(
                 f"{cause}, and this script is not started again, since it has changed {path}. "
                 + _REMEDY
             )
@@ -110,7 +110,7 @@ class Frozen:
                 "host_var= what may differ"
             )
             _lead.replay({**differing, _ENTERED: "1"})
-        raise JobFailed(f"{cause}, and this script cannot start again by itself. {_REMEDY}")
+        raise JobAborted(f"{cause}, and this script cannot start again by itself. {_REMEDY}")
 
     def changed_variables(self, words: dict[str, set[str]], record: Path) -> dict[str, str]:
         """As settings, for the variables that are words of each part of a step.
@@ -153,7 +153,7 @@ class Frozen:
         if _BEGAN_IN not in frozen and (
             unknown := self._shared(self._launched, named, once_unfrozen=True).keys() - frozen
         ):
-            raise JobFailed(
+            raise JobAborted(
                 f"version 0.2.0 began this job, and did not keep {_listed(sorted(unknown))}. If "
                 "that has not changed, name it in host_var=. Otherwise choose another output"
             )

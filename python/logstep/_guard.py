@@ -11,7 +11,7 @@ from contextlib import suppress
 from typing import Any, Callable, NamedTuple, NoReturn
 
 from . import _exits
-from ._errors import STOPPED, JobFailed, say
+from ._errors import STOPPED, JobAborted, JobFailed, say
 from ._watcher import WATCHER, ask
 
 # By this the watcher calls a script away from its own code.
@@ -81,7 +81,7 @@ def end_after(call: Callable[[], NoReturn]) -> NoReturn:
         status = _exits.status_of(request)
     except KeyboardInterrupt:
         status = STOPPED
-    except (JobFailed, OSError) as error:
+    except (JobAborted, JobFailed, OSError) as error:
         say(f"logstep: {error}\n")
     finally:
         for stream in sys.__stdout__, sys.__stderr__:
@@ -96,7 +96,7 @@ def _hear(event: str, arguments: tuple[Any, ...]) -> None:
     """Tells the watcher of each file that a logger opens, which the call does not show."""
     if event != "open" or os.getpid() != _Guarded.process or isinstance(arguments[0], int):
         return
-    with suppress(OSError, ValueError, JobFailed):
+    with suppress(OSError, ValueError, JobAborted):
         caller = str(sys._getframe(1).f_globals.get("__name__"))
         if arguments[2] & os.O_APPEND and caller.startswith(_LOGGERS):
             ask("exempt_log", file=os.path.abspath(os.fsdecode(arguments[0])))

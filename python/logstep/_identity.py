@@ -17,10 +17,12 @@ from ._frozen import ENVIRONMENT, Frozen
 from ._outline import Code
 from ._result import Result
 from ._script_inputs import ScriptInputs
-from ._storage import digest, keep, make_folder, remember
+from ._storage import digest, is_recorded, keep, make_folder, remember
 
 RUN, EARLIER, SCRIPT = "the job's run", "the step before", "the script"
 RESTARTS = "the job's restarts"
+_UNPICKLERS = {"pickle", "_pickle", "cloudpickle", "dill", "joblib", "shelve", "torch"}
+_LOADERS = {"load", "loads", "open", "Unpickler"}
 _IN_WORDS = {
     RESTARTS: "the job has been begun again",
     ENVIRONMENT: "the job has been given another environment",
@@ -86,6 +88,10 @@ class Identity:
         self.script_files = notes / f"read-{mapping}"
         if code.modules:
             self.settings.update(_changed_modules(code, notes / f"modules-{mapping}"))
+        names = set().union(*(it.names for it in prints))
+        unpickles = not (_UNPICKLERS.isdisjoint(self.packages) or _LOADERS.isdisjoint(names))
+        doubted = code.names_in_doubt(unpickles=unpickles or "read_pickle" in names)
+        self.settings.update(_changed_definitions(code, doubted, notes / f"doubted-{mapping}"))
         self.differences = script.changed_arguments(notes / f"arguments-{mapping}")
         self.words = {name: it.words for name, it in self._prints.items()}
         self.words["map"] = self.words["map"] | code.words_in_use()
@@ -181,3 +187,17 @@ def _changed_modules(code: Code, record: Path) -> dict[str, str]:
     compared, used = code.module_digests(set(first_names)), code.module_digests(names)
     changed = (it for it in sorted(compared.keys() & first.keys()) if compared[it] != first[it])
     return {f"map: the module {name}": used[name] for name in changed}
+
+
+def _changed_definitions(code: Code, doubted: set[str], record: Path) -> dict[str, str]:
+    """As settings. They are those that were in doubt for the first host and launch."""
+    if not (doubted or is_recorded(record)):
+        return {}
+    now = code.definitions()
+    first = keep(record, {at: {it: its[it] for it in doubted & its.keys()} for at, its in now.items()})
+    return {
+        f"map: the definition of {module}.{name}".replace("__main__.", "", 1): now[module][name]
+        for module in first.keys() & now.keys()
+        for name in first[module].keys() & now[module].keys()
+        if first[module][name] != now[module][name]
+    }

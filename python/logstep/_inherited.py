@@ -15,7 +15,7 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
-from ._errors import JobFailed
+from ._errors import JobAborted
 
 # Each library's variable, a part of its file's name, and the functions that it may have for this.
 _THREAD_LIMITS = [
@@ -43,12 +43,12 @@ _PF_FORKNOEXEC = 0x40
 def refuse_lost_pools(packages: set[str]) -> None:
     """In the script, before it forks workers whose functions use these packages."""
     if "duckdb" in packages and _has_opened_duckdb():
-        raise JobFailed(
+        raise JobAborted(
             "the script has opened the default connection of `duckdb`, whose threads a worker would "
             "lack and wait for: call `duckdb.default_connection().close()` before the step"
         )
     for package in filter(has_started_pool, packages & _POOLS.keys()):
-        raise JobFailed(_LOST_POOL.format(package))
+        raise JobAborted(_LOST_POOL.format(package))
 
 
 def has_started_pool(package: str) -> bool:
@@ -64,7 +64,7 @@ def refuse_polars_tables() -> None:
     """In a fork without the pool. Code need not name Polars to get its tables, and to wait in them."""
 
     def refuse(*_: object, **__: object) -> None:
-        raise JobFailed(_LOST_POOL.format("polars"))
+        raise JobAborted(_LOST_POOL.format("polars"))
 
     for name in "DataFrame", "LazyFrame", "Series":
         getattr(sys.modules["polars"], name).__new__ = refuse
@@ -152,7 +152,7 @@ def holding(locks: list[tuple[str, Any]]) -> ExitStack:
             else:
                 return held.pop_all()
         if time.monotonic() > deadline:
-            raise JobFailed(
+            raise JobAborted(
                 f"the script holds the lock in `{variable}`, so workers would wait for it for ever: "
                 "release it before the step"
             )

@@ -3,17 +3,17 @@
 from __future__ import annotations
 
 import os
-import re
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import cached_property, partial
+from itertools import count, takewhile
 from pathlib import Path
-from typing import Any, Callable, Iterable
+from typing import Any, Callable, Iterable, Iterator
 
 from . import _engine, _exits, _frozen, _lead, _salt, _stops, _table_files, _watcher
-from ._calls import WANTS_WRITABLE, PairStep, Step, Tasks
+from ._calls import PairStep, Step, Tasks
 from ._causes import Causes
 from ._dispatcher import workers
-from ._errors import JobFailed, reporting_storage, say, warn
+from ._errors import JobAborted, JobFailed, reporting_storage, say, warn
 from ._files import input_places, named_inputs
 from ._identity import EARLIER, RESTARTS, RUN, Identity
 from ._inherited import refuse_lost_pools
@@ -48,8 +48,6 @@ _NOTHING: Any = object()
 _PUBLISHED: dict[str, str | None] = {}
 # In `assume_unchanged`: the user's word that what unwatched tasks have read and written is as it was.
 _UNWATCHED_FILES = "unwatched files"
-# How the engine says that a function is to blame, and not the state of the saved work.
-_TASKS_FAILURE = re.compile(r"^(\d+ tasks have|task \d.*|.*reduce.*) failed")
 
 
 class Job:
@@ -96,8 +94,9 @@ class Job:
         self._step_of_other_salt: int | None = None
         # The latest step, if it has failed for this one of several hosts.
         self._failed: SavedStep | None = None
-        # The number and the settings of the latest step whose tasks have failed in this launch.
-        self._last_to_fail: tuple[int, dict[str, str]] = 0, {}
+        # Those that have failed count too, so that a step has one number in every launch.
+        self._steps_begun = 0
+        self._aborted_by: JobAborted | None = None
 
     @property
     def is_first_host(self) -> bool:
@@ -153,7 +152,7 @@ class Job:
         is_vouched = _UNWATCHED_FILES in self._listed("assume_unchanged")
         if not self._options.get("unwatched") or is_vouched or self._lead.earlier_run:
             return
-        if not (self._lead.leads() and has_work(self._folder_of(1))):
+        if not (self._lead.leads() and self._has_work()):
             return
         if not self._overwrites:
             self._lead.fail_all(
@@ -163,7 +162,7 @@ class Job:
                 f'them, pass assume_unchanged="{_UNWATCHED_FILES}"'
             )
         refuse_if_unheard(self._state)
-        if not self._runs.last_finished() or self._first_steps_run() in (0, self._run):
+        if not self._runs.last_finished() or self._run_of_steps() in (0, self._run):
             warn(f'the job begins again. To resume it, pass assume_unchanged="{_UNWATCHED_FILES}"')
         revise(self._restarts_record(), self._restarts() + 1)
 
@@ -186,16 +185,26 @@ class Job:
         self._runs = Runs(self._state, self._output)
         self._destination = Output(self._output, self._state, self._runs, self._overwrites)
         self._run = self._lead.earlier_run or self._runs.choose(
-            self._place if self._overwrites else None, self._first_steps_run
+            self._place if self._overwrites else None, self._run_of_steps
         )
         self._destination.leave_view(self._run, self._place)
         self._was_finished = self._run <= self._runs.last_finished()
+        self._earlier_undo = Superseded(self._state).last_undo()
+
+    def _check_may_go_on(self) -> None:
+        """Before a step, and before the output. No engine runs then that `logstep undo` could stop."""
+        self._runs.check_folder()
+        if self._overwrites and Superseded(self._state).last_undo() not in (None, self._earlier_undo):
+            raise JobAborted("`logstep undo` has taken this run back")
 
     @reporting_storage()
     def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
         if os.getpid() != self._script:
             # A fork of the script is on its way out.
             return
+        if error is None and self._aborted_by:
+            self.__exit__(None, self._aborted_by, None)
+            raise self._aborted_by
         if error is None and self._failed:
             with _watcher.paused():
                 self._catch_up()
@@ -213,25 +222,35 @@ class Job:
             _stops.stop()
         if isinstance(error, SystemExit) and not error.code and self._last:
             # Nothing tells whether the latest step was meant to be the last.
-            raise JobFailed(
+            raise JobAborted(
                 f"the script exits with status 0 inside the `with` block, before {self._output} is "
                 "made: leave the block first. Its steps are saved"
             ) from None
         if error is None and self._last:
             try:
                 patiently(self._publish)
-            except (JobFailed, OSError):
+            except (JobAborted, OSError):
                 # A quicker host's script is free to remove the state folder once it has left.
                 is_there = self._place.launch and self._destination.is_result(self._last)
                 if not (is_there and wait_for(self._runs.is_removed, CACHE_SECONDS)):
                     raise
 
-    def _first_steps_run(self) -> int:
-        first = Superseded(self._state).after_undo(1) or self._folder_of(1)
-        return int(Result(first)._settings[RUN]) if exists(first) else 0
+    def _run_of_steps(self) -> int:
+        """The latest that has finished any."""
+        undone = Superseded(self._state).after_undo(1)
+        folders = filter(exists, [undone] if undone else self._folders_so_far())
+        return max((int(Result(it)._settings[RUN]) for it in folders), default=0)
+
+    def _has_work(self) -> bool:
+        return any(map(has_work, self._folders_so_far()))
+
+    def _folders_so_far(self) -> Iterable[str]:
+        """Of the steps that any launch has begun. That of a step which has failed does not exist."""
+        folders = map(self._folder_of, count(1))
+        return takewhile(lambda it: exists(it) or exists(f"{it}.state"), folders)
 
     def _publish(self) -> None:
-        self._runs.check_folder()
+        self._check_may_go_on()
         # Another command's steps may have written over this one's files.
         leads = self._lead.leads()
         self._destination.publish(self._last, self._run, self._place)
@@ -255,7 +274,6 @@ class Job:
                 f"variables that your code does not name, were not compared. {remedy}"
             )
 
-    @reporting_storage()
     def run(
         self,
         tasks: Iterable[Any],
@@ -300,13 +318,15 @@ class Job:
                 name of that in `Result.files`.
 
         Raises:
-            JobFailed: A function raised an exception on every attempt, uses something that workers
-                cannot share, or has changed since work that depends on it was saved. The function's
-                exception is its `__cause__`.
+            JobFailed: A function has failed on every attempt. Its exception is the `__cause__`.
+            JobAborted: The step is refused, as when it has changed since its work was saved, or
+                storage or the engine has failed. The job cannot go on in this launch.
             SystemExit: With status 75, once the work is saved, after Ctrl-C or SIGTERM.
         """
         if not self._is_open:
             raise RuntimeError("use the Job in a `with` block")
+        if self._aborted_by:
+            raise self._aborted_by
         extra = () if shared is _NOTHING else (shared,)
         options = {"ordered": ordered, "spread": spread, "buckets": buckets, "write": write}
         # This may run the user's own code, so it comes before the pause.
@@ -322,7 +342,7 @@ class Job:
             step = TableStep(inputs, reduce, extra, self._state, by=by, **options)
             items = Input.items_of(inputs)
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
-        with _watcher.paused(), self._lead.standing_by_if_storage_fails():
+        with self._at_work():
             self._catch_up()
             if isinstance(step, TableStep):
                 load_packages()
@@ -333,6 +353,16 @@ class Job:
                 result = self._run_rewriting(result, kinds)
             self._last = result
             return result
+
+    @contextmanager
+    def _at_work(self) -> Iterator[None]:
+        """A script that catches every exception would take a step that is refused for one that failed."""
+        try:
+            with reporting_storage(), _watcher.paused(), self._lead.standing_by_if_storage_fails():
+                yield
+        except JobAborted as error:
+            self._aborted_by = error
+            raise
 
     def _run_rewriting(self, result: Result, kinds: bytes) -> Result:
         others, reduce, shared = _table_files.other_files(result), _table_files.rewrite, (result, kinds)
@@ -352,20 +382,26 @@ class Job:
 
     def _run_step(self, step: Step, parts: dict[str, Any], chunksize: int | None) -> Result:
         """Large arrays are compared after each call only if the step cannot do with read-only ones."""
+        number = self._steps_begun + 1
         try:
-            return self._try_step(step, parts, chunksize, lends_arrays=False)
-        except JobFailed as error:
-            if WANTS_WRITABLE not in str(error):
+            return self._try_step(number, step, parts, chunksize, lends_arrays=False)
+        except JobFailed:
+            if not patiently(Causes(self._folder_of(number)).want_writable_arrays):
                 raise
         self._catch_up()
-        return self._try_step(step, parts, chunksize, lends_arrays=True)
+        return self._try_step(number, step, parts, chunksize, lends_arrays=True)
 
     def _try_step(
-        self, step: Step, parts: dict[str, Any], chunksize: int | None, *, lends_arrays: bool
+        self,
+        number: int,
+        step: Step,
+        parts: dict[str, Any],
+        chunksize: int | None,
+        *,
+        lends_arrays: bool,
     ) -> Result:
-        items, number = parts["tasks"], len(self._results) + 1
-        folder = self._folder_of(number)
-        patiently(self._runs.check_folder)
+        items, folder = parts["tasks"], self._folder_of(number)
+        patiently(self._check_may_go_on)
         context, code = {**self._context(chunksize), **step.settings}, self._outline.so_far()
         identity = patiently(
             lambda: Identity(
@@ -377,10 +413,8 @@ class Job:
         places = input_places(listed, ignored)
         seen = _watcher.WATCHER.seen[self._seen_counted :]
         self._spare_old_output(identity, seen)
-        # The script has gone on without the step that has failed, so its work is of no more use.
-        failed_step, settings = self._last_to_fail
-        overwrites = self._overwrites or failed_step == number and settings != identity.settings
-        job, state = self._lead.number, self._runs.state
+        self._steps_begun = number
+        job, state, overwrites = self._lead.number, self._runs.state, self._overwrites
         saved = patiently(lambda: SavedStep(folder, number, identity, job, places, state, overwrites))
         verdict = self._lead.meet(number, lambda: patiently(lambda: self._judge(saved, seen)))
         if number == 1:
@@ -407,18 +441,18 @@ class Job:
         try:
             result = patiently(lambda: Result(folder, identity.classes, state=self._runs.state))
         except (OSError, ValueError) as error:
-            raise JobFailed(
+            raise JobAborted(
                 f"{self._place.name} cannot read the result of step {number}: {error}. Check this "
                 f"host's mount. If other hosts cannot read it either, remove {folder} and "
                 f"{folder}.state, and run the script again"
             ) from error
         if changes := identity.changes_from(result, but_for_sets=True):
-            raise JobFailed(
+            raise JobAborted(
                 f"step {number} is saved in {folder}, but since then {changes}: undo that, choose "
                 "another output, or pass overwrite=True to do the work again"
             )
         if result._repair and not result._repair.startswith(f"{result._content} "):
-            raise JobFailed(
+            raise JobAborted(
                 f"step {number} was damaged, and has given other pairs when it was done again. Put "
                 "back any files that it used as they were. Then remove the folders of this and all "
                 f"later steps from {self._state}, and run the script again"
@@ -443,7 +477,7 @@ class Job:
         """In a follower."""
         if names := saved.inputs_unlike_the_leads(self._script_inputs, seen, verdict):
             self._lead.stand_by_if_behind()
-            raise JobFailed(
+            raise JobAborted(
                 f"this script and the first host's have seen different versions of "
                 f"{', '.join(names)}: run it again, or name in host_path= what may differ"
             )
@@ -471,7 +505,7 @@ class Job:
         """In the lead."""
 
         def may_renew() -> bool:
-            if not saved.has_work():
+            if not self._has_work():
                 return True
             if self._overwrites:
                 refuse_if_unheard(self._state)
@@ -508,12 +542,17 @@ class Job:
     ) -> None:
         identity, ask = saved.identity, partial(_watcher.ask_of, self._lead.number)
         if self._step_of_other_salt and identity.uses_sets():
-            raise JobFailed(
+            raise JobAborted(
                 f"step {self._step_of_other_salt} saw sets in another order than this one would: "
                 f"use sorted lists for sets of objects, {_salt.REMEDY}, and pass overwrite=True"
             )
         refuse_lost_pools(identity.packages)
         folder, watch = saved.folder, identity.watch()
+        if not is_saved and patiently(saved.lacks_its_log):
+            raise JobAborted(
+                f"{folder} has no log to show that it may be replaced, as after serial=True: remove "
+                f"the folders of this and all later steps from {self._state}, and run the script again"
+            )
         environment = patiently(lambda: self._frozen.for_workers(identity.words))
 
         def prepare() -> None:
@@ -544,19 +583,14 @@ class Job:
                 overwrites = verdict.is_damaged or saved.overwrites
                 self._series.run_step([*arguments, f"--workers={at}"], lists, overwrites=overwrites)
             causes.forget()
-        except JobFailed as error:
-            if f"{folder} exists and is not this job's output" in str(error):
-                raise JobFailed(
-                    f"{folder} has no log to show that it may be replaced, as after serial=True: "
-                    f"remove the folders of this and all later steps from {self._state}, and run "
-                    "the script again"
-                ) from None
+        except (JobFailed, JobAborted) as error:
             # This host's engine may have woken from a pause to find that the others have finished.
             if verdict.is_damaged or not (self._place.launch and saved.holds()):
                 self._failed = saved if self._place.launch and not verdict.is_damaged else None
-                if _TASKS_FAILURE.search(str(error)):
-                    self._last_to_fail = saved.number, saved.own_settings
-                raise error from causes.find(str(error))
+                # A task that has met a damaged result is not to blame.
+                if isinstance(cause := causes.find(str(error)), JobAborted):
+                    raise JobAborted(str(error)) from None
+                raise error from cause
         if saved.is_judged_here:
             with suppress(OSError):
                 Path(self._state, UNHEARD).unlink(missing_ok=True)

@@ -20,7 +20,7 @@ from functools import partial
 from typing import Any, Callable, Dict, Iterator, NoReturn, Union
 
 from . import _engine, _exits, _guard, _restart, _stops
-from ._errors import STOPPED, JobFailed, warn
+from ._errors import STOPPED, JobAborted, JobFailed, warn
 from ._guard import Bar
 from ._open_files import files_of_loggers
 from ._own_code import is_installed_file, is_own_file, read_sources
@@ -29,6 +29,7 @@ from ._watcher import WATCHER, ask, ask_of, paused, stop_without_driver
 
 _STOP_SIGNALS = signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
 _WAIT_SECONDS = 2
+_OURS = JobAborted, JobFailed
 # As `Reached` in lead.rs.
 _Reached = Union[str, Dict[str, Any], None]
 
@@ -98,9 +99,7 @@ def _leave_own_code(bar: Bar) -> NoReturn:
             stop_without_driver()
         if bar.why != "not_first":
             job.fail_all(bar.in_words())
-        if isinstance(leaving, (SystemExit, KeyboardInterrupt, JobFailed)) and not _is_well(
-            leaving
-        ):
+        if isinstance(leaving, (SystemExit, KeyboardInterrupt, *_OURS)) and not _is_well(leaving):
             # It was only tidying up on its way out.
             raise leaving
         if job._has_ended:
@@ -175,7 +174,7 @@ class Lead:
                 "or name in host_path= what is each host's own"
             )
             if self.is_guest:
-                raise JobFailed(message)
+                raise JobAborted(message)
             self.fail_all(message)
 
     def stand_by_if_it_may_write(self) -> None:
@@ -198,7 +197,7 @@ class Lead:
 
     def fail_all(self, message: str) -> NoReturn:
         ask_of(self.outermost().number, "fail_all", message=message)
-        raise JobFailed(message)
+        raise JobAborted(message)
 
     def set_out(self) -> None:
         """In the lead, refuses a script that has taken up a file of an earlier launch's."""
@@ -248,7 +247,7 @@ class Lead:
             if stopped_at and _alone_for(company()):
                 _SCRIPT.alone_since = self
             if not is_alone() and reached == "next_job":
-                raise JobFailed(f"{self._place.name} has left the job, since {cause}")
+                raise JobAborted(f"{self._place.name} has left the job, since {cause}")
             if not (is_alone() or has_missed_work):
                 warn(f"{self._place.name} stands idle, since {cause}")
             has_missed_work = True
@@ -267,14 +266,14 @@ class Lead:
             self._end_stretch()
         reached = role["reached"] or ask_of(job, "leave_note", reached={"step": decide()})
         if "step" not in _unless_failed(reached):
-            raise JobFailed(f"the first host's script has left the job before step {step}")
+            raise JobAborted(f"the first host's script has left the job before step {step}")
         return reached["step"]
 
     def _end_stretch(self) -> None:
         """Before a step, or as the script exits."""
         try:
             patiently(lambda: ask_of(self.number, "end_stretch", imports=_imports()))
-        except JobFailed as error:
+        except JobAborted as error:
             _SCRIPT.jobs[-1].fail_all(str(error))
 
     def leave(self, error: BaseException | None) -> None:
@@ -298,15 +297,15 @@ class Lead:
         if not isinstance(error, Exception):
             return None
         # Another host may do better. But what has ended two leads in a row would end all.
-        if isinstance(error, (OSError, MemoryError, JobFailed)) and not _SCRIPT.has_taken_over:
-            with suppress(OSError, JobFailed):
+        if isinstance(error, (OSError, MemoryError, *_OURS)) and not _SCRIPT.has_taken_over:
+            with suppress(OSError, JobAborted):
                 if not ask_of(self.outermost().number, "has_driver"):
                     return None
         return {"failure": f"{type(error).__name__}: {error}".encode(errors="replace").decode()}
 
     def _spare_follower(self, error: BaseException | None) -> None:
         """Its error may come of files that the lead was changing. If not, the lead has it too."""
-        if not isinstance(error, Exception) or isinstance(error, JobFailed):
+        if not isinstance(error, Exception) or isinstance(error, _OURS):
             return
         found = ask("refused_update")
         bar = found and Bar(**found)
@@ -353,7 +352,7 @@ class Lead:
                     self._end_stretch()
                 if _SCRIPT.has_asked and _SCRIPT.leads is False:
                     self._end(waits=True)
-        except (JobFailed, OSError, SystemExit, KeyboardInterrupt):
+        except (JobAborted, OSError, SystemExit, KeyboardInterrupt):
             # Python would drop it, and exit with 0.
             _guard.end_after(_raise_again)
 
@@ -393,7 +392,7 @@ def _end_jobs() -> None:
         and _SCRIPT.jobs[-1]._caller[0] == os.getpid()
         and _SCRIPT.jobs[-1]._left_with == "end"
     ):
-        with suppress(JobFailed, OSError), paused():
+        with suppress(JobAborted, OSError), paused():
             _SCRIPT.jobs[-1]._spare_follower(error)
     for job in _SCRIPT.jobs:
         if job._caller[0] == os.getpid():
@@ -401,7 +400,7 @@ def _end_jobs() -> None:
                 job._end_well()
                 if job is _SCRIPT.jobs[-1].outermost() and _is_exit_told():
                     continue
-            with suppress(JobFailed, OSError):
+            with suppress(JobAborted, OSError):
                 job._end(waits=False, reached=job._reached_by(error) if error else job._left_with)
 
 
@@ -412,9 +411,9 @@ def _is_exit_told() -> bool:
 
 def _unless_failed(reached: Any) -> Any:
     if isinstance(reached, dict) and "failure" in reached:
-        raise JobFailed(f"the first host's script has failed: {reached['failure']}")
+        raise JobAborted(f"the first host's script has failed: {reached['failure']}")
     if isinstance(reached, dict) and "exit" in reached:
-        raise JobFailed(f"the first host's script has failed: it exits with {reached['exit']}")
+        raise JobAborted(f"the first host's script has failed: it exits with {reached['exit']}")
     return reached
 
 

@@ -105,6 +105,8 @@ def _open_file(file: Any) -> Any:
     mode = getattr(file, "mode", "r")
     if file.writable() if isinstance(file, io.IOBase) else set("wax+") & set(os.fsdecode(mode)):
         raise NotUnderstood("is open for writing")
+    if is_a(file, "pysam.HTSFile") and file.threads > 1:
+        raise NotUnderstood("reads with threads that no worker would have")
     path = getattr(file, "filename", None) or getattr(file, "name", None)
     if isinstance(file, io.IOBase) and not isinstance(path, str):
         path = f"/proc/self/fd/{file.fileno()}"

@@ -9,6 +9,10 @@ and every module of the user's that it has loaded, apart from this:
 - definitions of functions, constants and imports that nothing else mentions but those.
 
 So a later step can be mended, or a reducer changed, without the loss of earlier work.
+
+A definition that a step may reach without naming it is *in doubt*. It may come or go, but not change.
+That is one which no code uses at all, a table, which SQL finds by its name, and any function if the step
+unpickles something.
 """
 
 from __future__ import annotations
@@ -66,6 +70,35 @@ class Code(NamedTuple):
     def module_digests(self, names: set[str]) -> dict[str, str]:
         return {module: _digest(pieces, names) for module, pieces in self.modules.items()}
 
+    def definitions(self) -> dict[str, dict[str, str]]:
+        """A digest of each, by module and name."""
+        modules = {}
+        for module, pieces in {"__main__": self.script, **self.modules}.items():
+            texts: dict[str, list[str]] = {}
+            for piece in pieces:
+                for name in piece.needs:
+                    texts.setdefault(name, []).append(piece.text)
+            modules[module] = {name: digest(its) for name, its in texts.items()}
+        return modules
+
+    def names_in_doubt(self, *, unpickles: bool) -> set[str]:
+        """With all that those definitions use."""
+        paths = read_sources().values()
+        parts = [it for path in paths for it in _left_out(path)]
+        _plain(parts, mentioned := set(self.running), set())
+        used = _mentioned([it for path in paths for it in _pieces(path)], mentioned)
+        # Each has a fingerprint in its own step.
+        given = {it.id for it in parts if isinstance(it, ast.Name)}
+        doubted = set()
+        for module, pieces in {"__main__": self.script, **self.modules}.items():
+            values = vars(sys.modules[module])
+            for name in {it.needs[0] for it in pieces if it.needs}:
+                value = values.get(name)
+                if name not in used or _is_table(value) or unpickles and callable(value):
+                    doubted.add(name)
+        in_use, pieces = self.names_in_use(), [*chain(self.script, *self.modules.values())]
+        return _mentioned(pieces, in_use | (doubted - given)) - in_use - given
+
 
 class Outline:
     """Of one job's script, from step to step."""
@@ -118,6 +151,22 @@ def _trees() -> Iterable[ast.AST]:
 def _strings_in(trees: Iterable[ast.AST]) -> set[str]:
     constants = (it.value for tree in trees for it in ast.walk(tree) if type(it) is ast.Constant)
     return {it for it in constants if isinstance(it, str)}
+
+
+@lru_cache(maxsize=None)
+def _left_out(path: str) -> list[ast.expr]:
+    """What no piece has: the options of a `Job`, and the functions that are given to `run`."""
+    parts: list[ast.expr] = []
+    for node in ast.walk(_tree(path) or ast.Module([], [])):
+        if isinstance(node, ast.Call) and _callee(node) == "Job":
+            parts += [*node.args, *(it.value for it in node.keywords)]
+        elif isinstance(node, ast.Call) and _callee(node) == "run":
+            parts += [it.value for it in node.keywords if it.arg in _FUNCTIONS]
+    return parts
+
+
+def _is_table(value: Any) -> bool:
+    return any(hasattr(type(value), it) for it in ("columns", "shape"))
 
 
 def _callee(node: ast.AST) -> str | None:

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Callable, Iterator
 
 from . import _engine
-from ._errors import JobFailed, warn
+from ._errors import JobAborted, warn
 from ._result import FILES, LINKED_BYTES, LIST, Result, read_list
 from ._runs import Runs
 from ._storage import (
@@ -68,7 +68,7 @@ class Output:
         look_up_afresh(self._path)
         self._found = self._list()
         if self._found and not runs.recognise(_digest(self._found)) or self._is_other_folder():
-            raise JobFailed(f"{path} exists and is not this job's output: remove it")
+            raise JobAborted(f"{path} exists and is not this job's output: remove it")
         if overwrites and self._found:
             self._check_has_only_its_own()
 
@@ -94,12 +94,12 @@ class Output:
             with self._turn(last, place):
                 if self._is_due(last):
                     if self._runs.last_finished() > run:
-                        raise JobFailed(f"the job of {self._path} has been run again meanwhile")
+                        raise JobAborted(f"the job of {self._path} has been run again meanwhile")
                     self._runs.note_output(run, _digest(last._list), launch)
                     try:
                         with _engine.umask_of(last._folder, place):
                             self._put_in_place(last, run, place)
-                    except (OSError, JobFailed):
+                    except (OSError, JobAborted):
                         # Unless another host has been quicker.
                         if self._is_due(last):
                             raise
@@ -110,7 +110,7 @@ class Output:
             not self._runs.recognise(_digest(published._list))
             or published._content != last._content
         ):
-            raise JobFailed(
+            raise JobAborted(
                 f"{self._path} is from another run, with another result: remove it, or pass "
                 "overwrite=True, and run this script again"
             )
@@ -118,8 +118,8 @@ class Output:
             # Whatever has damaged the step may have reached it too.
             try:
                 _engine.verify(self._path)
-            except JobFailed as error:
-                raise JobFailed(
+            except JobAborted as error:
+                raise JobAborted(
                     f"{error}\nIf {self._path} is damaged too, remove it, and run the script again"
                 ) from None
         self._runs.note_finished(run, launch)
@@ -157,7 +157,7 @@ class Output:
             # Not by the file itself: a hard link elsewhere outlives the output.
             real = os.path.realpath(path)
             if any(is_output(str(it)) for it in (real, *Path(real).parents)):
-                raise JobFailed(
+                raise JobAborted(
                     f"overwrite=True would delete the input {path} with the old output "
                     f"{self._path}: copy it elsewhere first, or choose another output. If it is "
                     "no input, remove the old output yourself"
@@ -206,10 +206,10 @@ class Output:
                 (draft / folder).mkdir()
             _copy_files(Path(last._folder), draft, last._sizes)
             if (draft / LIST).read_bytes() != last._list:
-                raise JobFailed(f"another run has replaced {last._folder} while this script ran")
+                raise JobAborted(f"another run has replaced {last._folder} while this script ran")
             try:
                 _engine.verify_copy(draft, last._folder)
-            except JobFailed as error:
+            except JobAborted as error:
                 raise last._damage(f"{error}\n{last._folder} has been damaged") from None
             self._inherit_access(draft)
             for folder in (*folders, Path()):
@@ -256,7 +256,7 @@ class Output:
                     raise
             sync(self._graves)
         elif self._list() == self._found:
-            raise JobFailed(
+            raise JobAborted(
                 f"{self._path} has been put back since this run set it aside: move it elsewhere, "
                 "and run the script again. Its steps are saved"
             )
@@ -267,7 +267,7 @@ class Output:
             with suppress(OSError):
                 os.rename(grave, self._path)
             where = grave if exists(grave) else self._path
-            raise JobFailed(f"{where} is not this job's output: move it elsewhere")
+            raise JobAborted(f"{where} is not this job's output: move it elsewhere")
 
     def _is_apart(self) -> bool:
         return self._path.parent.stat().st_dev != self._state.stat().st_dev
@@ -281,7 +281,7 @@ class Output:
         (votes / place.name).touch()
         if not wait_for(lambda: len(names_in(votes)) > 1, _VOTE_SECONDS):
             (votes / place.name).unlink(missing_ok=True)
-            raise JobFailed(
+            raise JobAborted(
                 f"overwrite=True replaces {self._path} only once two hosts have the same result: "
                 "run the script again. Its steps are saved"
             )
@@ -306,7 +306,7 @@ class Output:
     def _check_has_only_its_own(self) -> None:
         extra = _names_below(self._path) - {*read_list(self._found), LIST, _TIMESTAMP}
         if extra and self._list() == self._found:
-            raise JobFailed(
+            raise JobAborted(
                 f"overwrite=True would replace {self._path}, but the job did not write "
                 f"{min(extra)} in it: move that elsewhere"
             )

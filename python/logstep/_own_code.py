@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import dis
 import importlib.util
+import os
+import re
 import sys
 import sysconfig
 from contextlib import suppress
@@ -166,11 +168,28 @@ def would_be_own(module: str) -> bool:
 
 
 def is_installed_file(path: Any) -> bool:
-    return isinstance(path, str) and ("/site-packages/" in path or "/dist-packages/" in path)
+    """One in a folder for packages, or in any other into which `pip install --target` has put it."""
+    if not isinstance(path, str):
+        return False
+    if "/site-packages/" in path or "/dist-packages/" in path:
+        return True
+    path = os.path.abspath(path)
+    folders = (os.path.join(os.path.abspath(it), "") for it in sys.path if isinstance(it, str))
+    return any(
+        path.startswith(folder) and path[len(folder) :].partition("/")[0] in _installed_in(folder)
+        for folder in folders
+    )
+
+
+@lru_cache(maxsize=None)
+def _installed_in(folder: str) -> frozenset[str]:
+    """The names there that an installer has recorded."""
+    records = [it.read_text(errors="replace") for it in Path(folder).glob("*.dist-info/RECORD")]
+    return frozenset(re.findall(r"^[^/,]+", "\n".join(records), re.MULTILINE))
 
 
 @lru_cache(maxsize=None)
 def is_own_file(path: str | None) -> bool:
-    if path is None or is_installed_file(f"/{path}/"):
+    if path is None or is_installed_file(os.path.join(os.path.abspath(path), "")):
         return False
     return not path.startswith(f"{sysconfig.get_path('stdlib')}/")

@@ -6,7 +6,7 @@ import os
 import shutil
 import sysconfig
 
-from ._errors import JobFailed
+from ._errors import JobAborted
 
 _chosen: str | None = None
 
@@ -28,5 +28,5 @@ def _find() -> str:
     beside = [sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user")]
     found = shutil.which("logstep", path=os.pathsep.join([*beside, os.environ.get("PATH", "")]))
     if found is None:
-        raise JobFailed("cannot find the `logstep` program: install the wheel, or set the PATH")
+        raise JobAborted("cannot find the `logstep` program: install the wheel, or set the PATH")
     return os.path.abspath(found)

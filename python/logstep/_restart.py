@@ -21,7 +21,7 @@ from contextlib import suppress
 from typing import Any
 
 from . import _descriptors, _program, _salt, _watcher
-from ._errors import JobFailed
+from ._errors import JobAborted
 from ._own_code import read_sources, source_of
 from ._watcher import WATCHER
 
@@ -54,7 +54,7 @@ def at_import() -> None:
     else:
         if _wants_watching(sources):
             # If it fails, the job says so.
-            with suppress(JobFailed, OSError):
+            with suppress(JobAborted, OSError):
                 _watcher.watch()
         seed = _salt.missing_seed()
         if (seed or WATCHER.is_watching) and _salt.can_start_again_unnoticed():
@@ -111,7 +111,7 @@ def start_again(variables: dict[str, str | None], **passed_on: Any) -> None:
     with open("/proc/self/cmdline", "rb") as file:
         command = [os.fsencode(sys.executable), *file.read().split(b"\0")[1:-1]]
     passed_on["watcher"] = WATCHER.address, WATCHER.is_watching
-    with suppress(JobFailed):
+    with suppress(JobAborted):
         passed_on["program"] = _program.program()
     values = {**_salt.first_environment(), **variables, _VARIABLE: json.dumps(passed_on)}
     if _FOLDER:

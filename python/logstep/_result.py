@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import Any, Iterable, Iterator
 
 from . import _engine, _keys, _watcher
-from ._errors import JobFailed, reporting_storage
+from ._errors import JobAborted, reporting_storage
 from ._keys import Key
 from ._storage import (
     OwnFolder,
@@ -184,7 +184,7 @@ class Result:
                 try:
                     with _watcher.paused():
                         _engine.verify(Path(self._folder))
-                except JobFailed as error:
+                except JobAborted as error:
                     self._paid_until = 0
                     raise self._damage(f"{error}\nIt has been edited through the output") from None
             self._dates = dates
@@ -207,7 +207,7 @@ class Result:
 
     def _check_sizes(self) -> None:
         if path := self._incomplete_file():
-            raise JobFailed(
+            raise JobAborted(
                 f"{path} is missing or of the wrong size: remove {self._folder}, and run the "
                 "script again"
             )
@@ -219,21 +219,21 @@ class Result:
                 return path
         return None
 
-    def _damage(self, finding: str, task: int | None = None) -> JobFailed:
+    def _damage(self, finding: str, task: int | None = None) -> JobAborted:
         """Leaves a sign for the next launch. Without a `task`, that has to read all the step."""
         remedy = f"remove {self._folder} and {self._folder}.state, and run the script again"
         if self._damage_sign:
             with suppress(OSError):
                 remember(self._damage_sign, task)
                 remedy = f"run the script again, which does that step again. If not, {remedy}"
-        return JobFailed(f"{finding}: {remedy}")
+        return JobAborted(f"{finding}: {remedy}")
 
     def _has_been_read(self) -> bool:
         return exists(f"{self._folder}.read")
 
     def _look_for_damage(self) -> None:
         """Leaves a sign of any."""
-        with suppress(JobFailed):
+        with suppress(JobAborted):
             for task in range(self._task_count()):
                 self._records(task)
 
@@ -244,7 +244,7 @@ class Result:
         elif self._file_names() and (reads_them or self._new_dates()):
             try:
                 _engine.verify(Path(self._folder))
-            except JobFailed as error:
+            except JobAborted as error:
                 if is_trouble(error):
                     raise
                 self._damage("")
@@ -258,7 +258,7 @@ class Result:
                 self._records(task)
             else:
                 _engine.verify(Path(self._folder))
-        except JobFailed as error:
+        except JobAborted as error:
             # An error of storage says nothing of what is stored.
             if isinstance(error.__cause__, OSError):
                 raise error.__cause__ from None
@@ -287,7 +287,7 @@ class Result:
             size = min(end, self._part_starts[part + 1]) - start
             try:
                 data, at = self._read_stretch(paths[-1], offset, size), 0
-            except JobFailed as error:
+            except JobAborted as error:
                 if isinstance(error.__cause__, FileNotFoundError) and exists(self._folder):
                     raise self._damage(f"{error.__cause__.filename} is missing", task) from None
                 raise
@@ -313,7 +313,7 @@ class Result:
             is_replaced = listed != self._list and _rows_of_data(listed) != _rows_of_data(self._list)
             is_own = not self._state or self._state.holds(path, os.fstat(file.fileno()))
         if is_replaced or not is_own:
-            raise JobFailed(f"another run has replaced {self._folder} while this script read it")
+            raise JobAborted(f"another run has replaced {self._folder} while this script read it")
         return memoryview(data)
 
 

@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Callable
 
 from . import _engine
-from ._errors import JobFailed
+from ._errors import JobAborted
 from ._storage import (
     OwnFolder,
     exists,
@@ -56,7 +56,7 @@ class Runs:
             require(self._folder / "id")
             require(Path(state, "inputs"))
         elif not self._is_unused(names) and self.is_removed():
-            raise JobFailed(f"{state} is neither empty nor a script's state folder: choose another")
+            raise JobAborted(f"{state} is neither empty nor a script's state folder: choose another")
         self.id: str = remember(self._folder / "id", secrets.token_hex(8))
         self.check_folder()
 
@@ -70,12 +70,12 @@ class Runs:
     def check_folder(self) -> None:
         self.state.check()
         if not is_recorded(self._folder / "id") or recall(self._folder / "id") != self.id:
-            raise JobFailed(
+            raise JobAborted(
                 f"{self._folder.parent} is no longer the state folder that this script began with: "
                 "check this host's mount, and run the script again"
             )
         if self._folder.stat().st_dev != self._folder.parent.stat().st_dev:
-            raise JobFailed(
+            raise JobAborted(
                 f"{self._folder} is on another file system than the folder around it: check this "
                 "host's mount, and run the script again"
             )
@@ -84,7 +84,7 @@ class Runs:
         refresh_name(self._folder / "id")
         return not is_recorded(self._folder / "id")
 
-    def choose(self, overwriter: _engine.Place | None, run_of_first_step: Callable[[], int]) -> int:
+    def choose(self, overwriter: _engine.Place | None, run_of_steps: Callable[[], int]) -> int:
         """The number of the run that this script takes part in."""
         last = self.last_finished()
         sign = self._folder / f"{last + 1}.begun"
@@ -97,7 +97,7 @@ class Runs:
             return 1
         if not overwriter:
             # One host may have wished for a new run, and found no other to agree.
-            return max(last, run_of_first_step()) if has_begun() else last
+            return max(last, run_of_steps()) if has_begun() else last
         # A host that is late cannot tell its own launch from the next. The others can.
         if self._may_be_late(last, overwriter) and not wait_for(has_begun, overwriter.start_wait):
             return last

@@ -15,13 +15,13 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import _engine
-from ._errors import JobFailed, warn
+from ._errors import JobAborted, warn
 from ._files import FILES
 from ._identity import Identity
 from ._result import LIST, Result
 from ._script_inputs import IF_ITS_OWN, ScriptInputs
 from ._storage import OwnFolder, digest, exists, is_recorded, recall, refresh_name, revise, wait_for
-from ._superseded import Superseded
+from ._superseded import Superseded, remove_whole
 from ._watcher import WATCHER, Seen, ask, ask_of
 
 # For a client to forget what it has cached.
@@ -59,7 +59,7 @@ def has_work(folder: str) -> bool:
 def refuse_if_unheard(state: str) -> None:
     """Before work is discarded. See `Lead::knock` in lead.rs."""
     if exists(sign := os.path.join(state, UNHEARD)):
-        raise JobFailed(
+        raise JobAborted(
             f"an earlier launch of the job in {state} is out of reach, and may only be paused, so "
             f"its work is not discarded. If you know that it is dead, remove {sign}, and run the "
             "script again"
@@ -85,8 +85,6 @@ class SavedStep:
         self.folder, self.number = folder, number
         self.identity, self._job, self.places = identity, job, places
         self._state, self.overwrites = state, overwrites
-        # Without those that the lead adds.
-        self.own_settings = dict(identity.settings)
         self._digest = digest(sorted(identity.settings.items()))
         self._inputs_record = identity.script_files.name
         self._clearings = identity.script_files.with_suffix(".undone")
@@ -101,8 +99,12 @@ class SavedStep:
 
     def discard_if_serial(self) -> None:
         """The reference run keeps no table of paths, so nothing shows that its step holds."""
-        if exists(self.folder) and not exists(f"{self.folder}.state"):
+        if self.lacks_its_log():
             shutil.rmtree(self.folder)
+
+    def lacks_its_log(self) -> bool:
+        """Whether it has a result, but no state folder of the engine's."""
+        return exists(self.folder) and not exists(f"{self.folder}.state")
 
     def changed_script_inputs(self, script: ScriptInputs, seen: list[Seen]) -> dict[str, str]:
         """In the lead, as settings. It leaves a record of its own inputs for the other hosts."""
@@ -151,6 +153,7 @@ class SavedStep:
             refuse_if_unheard(os.path.dirname(self.folder))
             times = recall(self._clearings)[0] if is_recorded(self._clearings) else 0
             revise(self._clearings, [times + 1, path])
+            self._superseded.forget_undo()
         ask_of(self._job, "forget_host_files", first=self.number)
         return None
 
@@ -198,6 +201,8 @@ class SavedStep:
                 with suppress(OSError):
                     if WATCHER.is_watching and not self._superseded.has(self.number):
                         self._superseded.keep(self.number)
+        elif exists(f"{self.folder}.state"):
+            self._judge_sealed()
         name = os.path.basename(os.path.dirname(self.folder)), os.path.basename(self.folder)
         return Verdict(
             *(os.path.join(*name), self._digest, settings, changed, repair, is_damaged),
@@ -205,10 +210,23 @@ class SavedStep:
             inputs_record=self._inputs_record,
         )
 
+    def _judge_sealed(self) -> None:
+        """A launch may have ended just before its result appeared. The engine would publish it."""
+        if not WATCHER.is_watching or not (changed := self._compare_files()):
+            return
+        if not self.overwrites:
+            raise JobAborted(
+                f"step {self.number} is saved in {self.folder}.state, but since then its `map` "
+                f"changed ({', '.join(changed)}): undo that, choose another output, or pass "
+                "overwrite=True to do the work again"
+            )
+        refuse_if_unheard(os.path.dirname(self.folder))
+        remove_whole(Path(f"{self.folder}.state"))
+
     def adopt(self, verdict: Verdict, is_guest: bool) -> Verdict:
         """In every script. A guest follows the lead of another launch."""
         if not self.folder.endswith(verdict.folder) or is_guest and not self.is_the_leads(verdict):
-            raise JobFailed(
+            raise JobAborted(
                 f"the job in {os.path.dirname(self.folder)} is still running, and its step "
                 f"{self.number} is another than this script's: wait for it, or stop it first"
             )
@@ -257,12 +275,18 @@ class SavedStep:
         found: list[str] = []
 
         def stands() -> bool:
-            fields = {"step": self.number, "working": os.getcwd(), "places": self.places}
-            found[:] = ask_of(self._job, "compare", **fields)
+            changed = self._compare_files()
+            found[:] = [os.path.relpath(f"{self.folder}.state")] if changed is None else changed
             return not found
 
         wait_for(stands, seconds) if seconds else stands()
         return found
+
+    def _compare_files(self) -> list[str] | None:
+        """None unless the step has sealed a result."""
+        fields = {"step": self.number, "working": os.getcwd(), "places": self.places}
+        changed: list[str] | None = ask_of(self._job, "compare", **fields)
+        return changed
 
     def _repair_of(self, saved: Result) -> tuple[str | None, bool]:
         """The engine does a damaged step again, once two hosts ask for that."""

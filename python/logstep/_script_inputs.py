@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any, Callable, Dict, Iterable, Tuple
 
 from . import _descriptors, _restart
-from ._errors import JobFailed, warn
+from ._errors import JobAborted, warn
 from ._own_code import read_sources
 from ._storage import digest, is_recorded, keep, refresh_name
 from ._watcher import WATCHER, Seen, ask, is_a_session, is_interactive
@@ -205,7 +205,9 @@ class ScriptInputs:
             self._warned_of.add(os.path.abspath(name))
             word = f'only with assume_unchanged="{name}". {_REMEDIES.get(name, _READ_A_FILE)}'
             if self._has_others:
-                raise JobFailed(f"{name} cannot be compared, so this job uses several hosts {word}")
+                raise JobAborted(
+                    f"{name} cannot be compared, so this job uses several hosts {word}"
+                )
             warn(f"{name} cannot be compared, so this job resumes {word}")
         return {
             name: version or (self._id if name == CELLS else digest(WATCHER.address))

@@ -15,7 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Callable, TypeVar
 
-from ._errors import JobFailed, warn
+from ._errors import JobAborted, warn
 
 _ABSENT = errno.ENOENT, errno.ENOTDIR
 # What a string that is no path gives, or one that leads where this user may not look.
@@ -63,7 +63,7 @@ class OwnFolder:
         if stat.S_ISDIR(status.st_mode) and status.st_uid == self._owner:
             return folder
         os.close(folder)
-        raise JobFailed(
+        raise JobAborted(
             f"{self._path} is no longer the state folder that this script began with, but a link or "
             "another account's: check this host's mount, and who can write in the folder above"
         )
@@ -87,7 +87,7 @@ def outlasting(call: Callable[[], _T]) -> _T:
     while True:
         try:
             return patiently(call)
-        except (OSError, JobFailed) as error:
+        except (OSError, JobAborted) as error:
             if not is_trouble(error) or time.monotonic() > deadline:
                 raise
             if not has_warned:
@@ -96,7 +96,7 @@ def outlasting(call: Callable[[], _T]) -> _T:
         time.sleep(_PAUSES[-1])
 
 
-def is_trouble(error: OSError | JobFailed) -> bool:
+def is_trouble(error: OSError | JobAborted) -> bool:
     """The `logstep` command gives the number in its message."""
     if isinstance(error, OSError):
         return error.errno in _TROUBLE
@@ -251,7 +251,7 @@ def require(record: Path) -> None:
     """Refuses a state folder without a record that it is known to have had."""
     refresh_name(record)
     if not is_recorded(record):
-        raise JobFailed(
+        raise JobAborted(
             f"{record} is missing, as after a purge, so changes to the job's inputs could go "
             "unnoticed. Check this host's mount. Then restore it, or remove the state folder to "
             "start again"
@@ -292,7 +292,7 @@ def recall(path: Path) -> Any:
             return _read_record(_spare_of(path))
         if isinstance(error, FileNotFoundError):
             raise
-        raise JobFailed(
+        raise JobAborted(
             f"{path} is damaged: restore it, or remove the state folder to start again"
         ) from None
 

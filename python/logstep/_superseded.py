@@ -11,12 +11,13 @@ from __future__ import annotations
 
 import os
 import shutil
+from contextlib import suppress
 from itertools import count, takewhile
 from pathlib import Path
 
 from ._result import LIST
 from ._runs import folder_in
-from ._storage import exists, recall, revise, sync
+from ._storage import exists, recall, refresh_name, revise, sync
 
 _FOLDER = "superseded"
 
@@ -36,12 +37,22 @@ class Superseded:
     def keep(self, first: int) -> None:
         """The steps from the `first` on."""
         self.forget()
-        self._undone.unlink(missing_ok=True)
+        self.forget_undo()
         self._draft.mkdir(0o700)
         for name in _steps_in(self._state, first):
             _link_tree(self._state / name, self._draft / name)
         revise(self._draft / "list", [first])
         self._draft.rename(self._kept)
+
+    def last_undo(self) -> int | None:
+        """The date of the note that `logstep undo` leaves."""
+        refresh_name(self._undone)
+        with suppress(FileNotFoundError), open(self._undone) as note:
+            return os.fstat(note.fileno()).st_mtime_ns
+        return None
+
+    def forget_undo(self) -> None:
+        self._undone.unlink(missing_ok=True)
 
     def after_undo(self, step: int) -> str | None:
         """The kept result's folder, if the user has asked for the steps from this one on."""
@@ -52,10 +63,10 @@ class Superseded:
     def bring_back(self) -> None:
         """A launch that is killed leaves this to the next."""
         for name in _steps_in(self._state, self._first()):
-            _remove(self._state / name)
+            remove_whole(self._state / name)
         for name in reversed(_steps_in(self._kept, self._first())):
             for folder in self._draft, self._state / name:
-                _remove(folder)
+                remove_whole(folder)
             _link_tree(self._kept / name, self._draft)
             for below, _, _ in os.walk(self._draft):
                 sync(below)
@@ -65,7 +76,7 @@ class Superseded:
 
     def forget(self) -> None:
         for folder in self._kept, self._draft:
-            _remove(folder)
+            remove_whole(folder)
 
     def _first(self) -> int:
         return int(recall(self._kept / "list")[0])
@@ -82,7 +93,7 @@ def _link_tree(source: Path, target: Path) -> None:
     shutil.copytree(source, target, symlinks=True, copy_function=os.link)
 
 
-def _remove(folder: Path) -> None:
+def remove_whole(folder: Path) -> None:
     """Nothing is ever half there under its name."""
     unwanted = folder.with_name("unwanted")
     shutil.rmtree(unwanted, ignore_errors=True)

@@ -7,12 +7,15 @@ import os
 import sys
 import tempfile
 from pathlib import Path
+from typing import Any
 
 from ._errors import JobFailed
 from ._open_files import by_descriptor
 
 # The audit events by which Python starts a process, which may then use `$LOGSTEP_OUT`.
 _STARTS = frozenset({"os.fork", "os.forkpty", "os.posix_spawn", "os.system", "subprocess.Popen"})
+# As `OF_POOLS` in worker.rs.
+_OF_POOLS = "pymp-", "joblib_"
 
 
 class _Call:
@@ -26,6 +29,19 @@ class _Call:
     folders: list[Path] = []  # noqa: RUF012
     may_be_used = False
     has_asked = False
+
+
+class _Scratch:
+    """A worker's `$TMPDIR`. Once an item has left files there, the next gets a folder within it.
+
+    To look would cost a small item many times its work, so that waits until the path may be known.
+    """
+
+    root = ""
+    present = ""
+    may_be_known = False
+    has_had_item = False
+    renewals = 0
 
 
 def out() -> Path:
@@ -46,22 +62,48 @@ def out() -> Path:
 
 def _hear(event: str, _: object) -> None:
     if event in _STARTS:
-        _Call.may_be_used = True
+        _Call.may_be_used = _Scratch.may_be_known = True
+
+
+def _hear_of_variables() -> None:
+    """Python has no event for the reading of one, but it decodes each value that is read."""
+    decode = os.environ.decodevalue
+
+    def decode_and_note(value: Any) -> str:
+        text = decode(value)
+        _Call.may_be_used |= text == str(_Call.folders[-1])
+        _Scratch.may_be_known |= text == _Scratch.present
+        return text
+
+    os.environ.decodevalue = decode_and_note
 
 
 def begin_call(folder: str, temporary: str) -> None:
     if not _Call.folders:
         sys.addaudithook(_hear)
+        _hear_of_variables()
     _Call.folders, _Call.may_be_used, _Call.has_asked = [Path(folder)], False, False
     os.environ["LOGSTEP_OUT"] = folder
-    if os.environ.get("TMPDIR") != temporary:
-        os.environ["TMPDIR"], tempfile.tempdir = temporary, None
+    if _Scratch.root != temporary:
+        _Scratch.root = temporary
         # The script's own would be removed under the worker's feet.
         if process := sys.modules.get("multiprocessing.process"):
             process.current_process()._config.pop("tempdir", None)
+    if _Scratch.present != temporary or os.environb.get(b"TMPDIR") != os.fsencode(temporary):
+        _use_scratch(temporary)
+    _Scratch.has_had_item = False
+
+
+def _use_scratch(folder: str) -> None:
+    os.environ["TMPDIR"], tempfile.tempdir, _Scratch.present = folder, None, folder
 
 
 def begin_item() -> None:
+    if _Scratch.may_be_known and _Scratch.has_had_item and _has_left_scratch_files():
+        _Scratch.renewals += 1
+        os.mkdir(fresh := f"{_Scratch.root}/.{_Scratch.renewals}")
+        _use_scratch(fresh)
+    _Scratch.has_had_item = True
     if _Call.may_be_used:
         (own := _Call.folders[0] / f".logstep-item-{len(_Call.folders)}").mkdir(parents=True)
         _Call.folders.append(own)
@@ -71,6 +113,10 @@ def begin_item() -> None:
 def folder_in_use() -> Path | None:
     """The call's own, unless nothing can have used it."""
     return _Call.folders[0] if _Call.may_be_used or len(_Call.folders) > 1 else None
+
+
+def _has_left_scratch_files() -> bool:
+    return any(not it.startswith(_OF_POOLS) for it in os.listdir(_Scratch.present))
 
 
 def end_call() -> None:

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Callable
 
 from ._engine import Place
-from ._errors import JobFailed
+from ._errors import JobAborted
 from ._storage import digest, make_folder, names_in, sync, wait_for
 
 _BESIDE = "beside"
@@ -42,7 +42,7 @@ class View:
             (self._folder / rival / place.name).unlink(missing_ok=True)
 
     def confirm(self, seconds: float, is_published: Callable[[], bool]) -> None:
-        """Raises JobFailed unless this host may publish. It waits for hosts that are yet to start."""
+        """Raises JobAborted unless this host may publish. It waits for hosts that are yet to start."""
 
         def is_settled() -> bool:
             return self._hosts(self._own) > 1 and not self._is_disputed() or is_published()
@@ -54,7 +54,7 @@ class View:
         if self._hosts(self._own) < needed:
             if self._hosts(self._own) <= 1:
                 self._sign.unlink(missing_ok=True)
-            raise JobFailed(
+            raise JobAborted(
                 f"{self._place.name} sees another folder at {self._sign.parent} than other hosts "
                 f"do: check its mount. If that is sound, remove {self._folder}. The steps are saved"
             )

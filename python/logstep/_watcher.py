@@ -22,7 +22,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple, NoReturn
 
-from ._errors import STOPPED, JobFailed, say
+from ._errors import STOPPED, JobAborted, say
 from ._own_code import is_installed_file
 from ._program import program
 
@@ -132,7 +132,7 @@ def paused() -> Iterator[None]:
 
 
 def ask(request: str, **fields: Any) -> Any:
-    """Raises OSError for an error of storage, and JobFailed for any other.
+    """Raises OSError for an error of storage, and JobAborted for any other.
 
     It exits if the launch has lost its driver.
     """
@@ -151,14 +151,13 @@ def ask_of(job: int, action: str, **fields: Any) -> Any:
 
 def answer_in(line: bytes) -> Any:
     if not line:
-        raise JobFailed("the process that watches this script has died: run the script again")
+        raise JobAborted("the process that watches this script has died: run the script again")
     reply = json.loads(line)
     if reply.get("stops"):
         stop_without_driver()
     if "error" in reply:
-        raise (
-            OSError(reply["errno"], reply["error"]) if reply["errno"] else JobFailed(reply["error"])
-        )
+        number, message = reply["errno"], reply["error"]
+        raise OSError(number, message) if number else JobAborted(message)
     return reply["answer"]
 
 

@@ -34,10 +34,10 @@ from . import _stops, _task_files
 from ._bell import Bell
 from ._calls import Failure, Frames, Step
 from ._causes import Causes
-from ._common import Watch
+from ._common import WANTS_WRITABLE, Watch
 from ._dispatcher import Death
 from ._draws import Draws
-from ._errors import JobFailed
+from ._errors import JobAborted, JobFailed
 from ._left_running import LeftRunning
 from ._open_files import OpenFiles
 from ._printed import Stderr
@@ -117,10 +117,13 @@ def serve(
             watch.check(partial(draws.look, task))
             _task_files.end_call()
             files.check()
-        except (Failure, JobFailed) as error:
-            hint = files.hint if isinstance(error, Failure) else ""
-            problem = f"{error}{hint}".encode(errors="replace")
-            raised = getattr(error, "error", error)
+        except Failure as failure:
+            raised, advice = failure.error, watch.advice_on(failure.error)
+            problem = f"{failure}{advice}{files.hint}".encode(errors="replace")
+            if advice == WANTS_WRITABLE:
+                causes.ask_for_writable_arrays()
+        except (JobFailed, JobAborted) as error:
+            raised, problem = error, str(error).encode(errors="replace")
         except Exception as error:
             raised = error
             call = ("reduce of", "a part") if kind == b"r" else ("task", number)

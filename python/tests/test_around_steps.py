@@ -57,19 +57,29 @@ def test_a_step_that_has_not_run_is_not_taken_for_one_more_that_failed(run, opti
     assert list(logstep.read("out")) == [(n, 1 // (n - 5)) for n in range(4)]
 
 
-def test_but_the_same_step_keeps_its_saved_tasks_if_it_is_tried_again(run):
-    run("""
-        def task(n):
-            with open("ran", "a") as ran: ran.write(str(n))
-            yield n, n < 2 or os.stat("go")
-        with logstep.Job("out", threads=1, keep_going=True) as job:
-            try: job.run(range(3), map=task)
-            except logstep.JobFailed: os.mkdir("go"), job.run(range(3), map=task)
-    """)
+RETRIES = """
+    def task(n):
+        with open("ran", "a") as ran: ran.write(str(n))
+        yield n, n < 2 or os.stat("go") is not None
+    with logstep.Job("out", threads=1, keep_going=True) as job:
+        try: job.run(range(3), map=task)
+        except logstep.JobFailed: {then}
+"""
+
+
+def test_a_step_that_the_script_tries_again_is_another_step(run):
+    run(RETRIES.format(then='os.mkdir("go"), job.run(range(3), map=task)'))
+    assert list(logstep.read("out")) == [(0, True), (1, True), (2, True)]
+
+
+def test_but_one_that_a_resume_tries_again_keeps_its_saved_tasks(run):
+    run(script := RETRIES.format(then="raise"), status=1)
+    os.mkdir("go")
+    run(script)
     assert Path("ran").read_text().rstrip("2") == "01"
 
 
-def test_an_edit_is_noticed_after_a_step_that_has_taken_a_failed_ones_place(start):
+def test_an_edit_is_noticed_after_a_step_that_follows_a_failed_one(start):
     Path("table").write_text("a")
     script = start("""
         with logstep.Job("out", threads=1) as job:

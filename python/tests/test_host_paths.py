@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import tempfile
 from pathlib import Path
 
 import logstep
@@ -231,6 +232,34 @@ def test_a_resume_does_not_pass_over_a_purge(run, monkeypatch, anywhere, end, st
     monkeypatch.delenv("FAIL")
     os.system(purge.format(os.environ.get("SCRIPT", "chunks"))), chunks()
     assert_is_refused_or_done_again(run, script)
+
+
+def test_nor_over_a_file_that_has_been_cut_short(run):
+    run(script := chunks().replace('"1")', '"0001")'))
+    os.truncate("chunks/1", 2)
+    assert_is_refused_or_done_again(run, script)
+
+
+def test_nor_over_one_that_only_a_killed_attempt_has_made(run):
+    put = 'put(f"{FOLDER}/{n}", "1")'
+    once = f'os.path.exists(f"{{FOLDER}}/{{n}}") or ({put}, n == 2 and os.kill(os.getpid(), 9))'
+    run(script := chunks().replace(put, once))
+    os.remove("chunks/2")
+    assert_is_refused_or_done_again(run, script)
+
+
+def test_nor_over_a_purge_of_the_first_hosts_own_disk(launch, monkeypatch):  # noqa: F811
+    script = """
+    def make(n): yield n, open(os.environ["SCRIPT"] + f"/{{n}}", "w").close()
+    with logstep.Job("out", host_path=[os.environ["SCRIPT"], "signs"], **options) as job:
+        job.run(range(6), map=make)
+    """
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as own:
+        monkeypatch.setenv("SCRIPT", own)
+        assert ends_of(launch("", hosts=2, script=script))[0] == [0, 0]
+        os.remove(f"{own}/3")
+        statuses, said = ends_of(launch("", hosts=2, script=script))
+    assert statuses == [1, 1] and "step 1 has saved work" in said
 
 
 def test_but_goes_on_once_the_files_are_back_or_on_the_users_word(run):

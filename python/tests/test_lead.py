@@ -220,7 +220,7 @@ def test_no_job_goes_on_without_what_that_host_has_failed_to_make(two_jobs, betw
 
 def test_no_host_goes_on_once_the_first_hosts_own_code_has_failed(launch):
     said = assert_ends(launch("if job.is_first_host: write(str(1 // (1 - turn)))"), [1] * 3, None)
-    assert said.count("JobFailed: the first host's script has failed: ZeroDivisionError") == 2
+    assert said.count("JobAborted: the first host's script has failed: ZeroDivisionError") == 2
 
 
 @pytest.mark.parametrize("guard", ["if job.is_first_host: ", ""])

@@ -100,7 +100,7 @@ def test_an_edit_to_a_module_is_refused_however_the_step_reaches_it(run, module,
 def test_an_edit_to_the_script_is_refused_however_the_step_reaches_it(run, script):
     run(script + HALF, status=1)
     Path("go").touch()
-    assert "JobFailed" in run(script.replace("111", "2222", 1) + HALF, status=1)
+    assert "JobAborted" in run(script.replace("111", "2222", 1) + HALF, status=1)
 
 
 @pytest.mark.parametrize("kind", ["numpy.array", "set", "lambda it: argparse.Namespace(k=it)"])

@@ -264,7 +264,7 @@ def test_a_failure_is_noticed_whatever_the_script_does_with_sigchld(run, action)
             job.run([int(sys.argv[2])], map=lambda n: [(n, 1 / n)])
         assert before == action()
     """
-    assert "JobFailed" in run(script, "out/state", "1", status=1) and not os.path.exists("out")
+    assert "JobAborted" in run(script, "out/state", "1", status=1) and not os.path.exists("out")
     assert "ZeroDivisionError" in run(script, "one", "0", status=1)
     run(script, "two", "1")
 

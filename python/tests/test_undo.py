@@ -7,7 +7,7 @@ from pathlib import Path
 
 import logstep
 import pytest
-from test_faults import ran
+from test_faults import await_true, ran
 
 # Each round's task goes on from the file of the one before, and the script keeps a table.
 ROUNDS = """
@@ -85,3 +85,57 @@ def test_a_job_is_complete_again_once_its_overwrite_has_been_given_up(run):
     stops = script.replace("n: [(n, 0)]", "n, it=os.getpid(): (os.kill(it, 15), time.sleep(600))")
     run(script), run(stops, "--overwrite", status=75), run(script)
     assert json.loads(os.popen("logstep status --json out").read())["state"] == "complete"
+
+
+WORDS = """
+    word = sys.argv[1]
+    def write(n):
+        with open("parts/word", "w") as file: file.write(word)
+        yield n, word
+    own = ["parts", "go", "stop", "paused"]
+    with logstep.Job("out", threads=1, overwrite="--overwrite" in sys.argv, host_path=own) as job:
+        first = job.run([0], map={first})
+        if os.path.exists("stop"): sys.exit(3)
+        open("paused", "w").close()
+        while not os.path.exists("go"): time.sleep(0.01)
+        {then}
+"""
+
+
+@pytest.mark.parametrize("then", ["job.run(first)", "pass"])
+def test_a_script_that_is_between_steps_goes_no_further(start, run, then):
+    script = WORDS.format(first="lambda n: [(n, word)]", then=then)
+    Path("go").touch(), run(script, "old"), os.remove("go"), os.remove("paused")
+    mistaken = start(script, "new", "--overwrite")
+    await_true(Path("paused").exists)
+    subprocess.run(["logstep", "undo", "out"], check=True), Path("go").touch()
+    assert "has taken this run back" in mistaken.communicate(timeout=120)[1]
+    assert mistaken.returncode == 1 and list(logstep.read("out")) == [(0, "old")]
+
+
+def test_the_earlier_command_does_not_go_on_with_the_undone_tasks_files(run):
+    then = "job.run(first, map=lambda it: [(it[1], open('parts/word').read())])"
+    script = WORDS.format(first="write", then=then)
+    os.mkdir("parts"), Path("stop").touch(), Path("go").touch()
+    run(script, "old", status=3), run(script, "new", "--overwrite", status=3)
+    subprocess.run(["logstep", "undo", "out"], check=True)
+    assert "parts/word" in run(script, "old", status=1)
+    run(script, "old", "--overwrite", status=3), os.remove("stop")
+    assert "step 1 is reused" in run(script, "old")
+    assert list(logstep.read("out")) == [("old", "old")]
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="see the README")
+def test_undo_brings_back_the_tasks_of_an_unfinished_first_step(run):
+    script = """
+        def work(n):
+            assert n == 0 or "--overwrite" in sys.argv or os.path.exists("go")
+            yield n, sys.argv[1]
+        overwrite = "--overwrite" in sys.argv
+        with logstep.Job("out", threads=1, keep_going=True, overwrite=overwrite) as job:
+            job.run(range(2), map=work)
+            os.path.exists("go") or sys.exit(3)
+    """
+    run(script, "old", status=1), run(script, "new", "--overwrite", status=3)
+    subprocess.run(["logstep", "undo", "out"], check=True), Path("go").touch()
+    assert "going on from phase" in run(script, "old")

@@ -35,8 +35,7 @@ pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
         Ok(status)
     });
     status.unwrap_or_else(|error| {
-        process::print_line(&format!("logstep: {error:#}"));
-        ExitCode::FAILURE
+        options.report_failure(&format!("{error:#}"), error.is::<serial::FailedCall>())
     })
 }
 

@@ -59,6 +59,16 @@ use named_outputs::Appended;
 
 use logstep_protocol::saved::intake::Reading;
 
+/// The context of an error for which a call into the job is to blame.
+#[derive(Debug)]
+pub struct FailedCall(String);
+
+impl std::fmt::Display for FailedCall {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 /// Runs a job in this process, and commits its output.
 pub fn run(spec: &JobSpec) -> Result<()> {
     let JobSpec { job, output, .. } = spec;
@@ -276,7 +286,7 @@ impl<'a> Serial<'a> {
             let note = part.note;
             Ok((file, note, outputs, list))
         })
-        .context("the reducer failed")?;
+        .context(FailedCall("the reducer failed".into()))?;
 
         let offset = header.len() as u64;
         let whole = WrittenPart { offset, bytes: file.bytes_written() - offset, note };
@@ -399,7 +409,7 @@ impl<'a> Serial<'a> {
             Ok(combined)
         };
         attempt::retry(&cx, || self.with_folders(&cx, || map_and_combine(&cx)))
-            .with_context(|| attempt::task_failed(self.job, TaskId(task), &cx))
+            .with_context(|| FailedCall(attempt::task_failed(self.job, TaskId(task), &cx)))
     }
 
     /// Makes one attempt at some `work`, and keeps the files that it leaves in its folder.
@@ -452,7 +462,7 @@ impl<'a> Serial<'a> {
             self.appended.lock().extend(appended);
             Ok(chained)
         })
-        .with_context(|| format!("the reducer of group {group} failed"))
+        .with_context(|| FailedCall(format!("the reducer of group {group} failed")))
     }
 
     /// Does `work` for each number, on all threads, until one fails.

@@ -180,7 +180,7 @@ impl EventLoop {
         if let Ok(Ending::Halted(halt)) = &ending
             && self.progress_reporter.is_leading()
         {
-            if let Halt::Failed(cause) = halt {
+            if let Halt::Failed(cause) | Halt::BadReducer(cause) = halt {
                 self.recorder.log(None, cause.clone());
             }
             self.recorder.report(true);

@@ -123,35 +123,40 @@ pub fn run(workload: impl Workload, node: impl AsyncFnOnce(Bootstrap)) -> ExitCo
     let folders: Vec<_> = workload.output().into_iter().chain([workload.state()]).collect();
     let status =
         process::channel_to_parent().map_err(Into::into).and_then(|channel| match channel {
-            Some(channel) => Ok(run_to_end(child::run(channel, &options, workload.state(), node))),
+            Some(channel) => {
+                let ending = run_to_end(child::run(channel, &options, workload.state(), node));
+                // Only the host answers to a script.
+                Ok(exit_status(ending, &ClusterOptions { account: None, ..options.clone() }))
+            }
             None => logstep_launcher::once_a_host(&options, &folders, || {
                 allocator::tune(0, 1);
                 // Kills the job's commands if this process dies. It needs a shell, but without one
                 // there are no commands either.
                 let _killer = process::guard_descendants();
                 let began = logstep_state::date::unix_ms();
-                let status = run_to_end(start::run(workload.clone()));
-                if let Some(spec) = workload.job().filter(|_| status == ExitCode::FAILURE) {
+                let ending = run_to_end(start::run(workload.clone()));
+                let has_failed = matches!(&ending, Ending::Halted(halt) if halt.cause().is_some());
+                let status = exit_status(ending, &options);
+                if let Some(spec) = workload.job().filter(|_| has_failed) {
                     planning::undo::note_failure(spec, began);
                 }
                 status
             }),
         });
-    status.unwrap_or_else(|error| exit_status(failure(&error)))
+    status.unwrap_or_else(|error| exit_status(failure(&error), &options))
 }
 
-fn run_to_end(main: impl Future<Output = Result<Ending>>) -> ExitCode {
+fn run_to_end(main: impl Future<Output = Result<Ending>>) -> Ending {
     let ending = task::run_event_loop(main).unwrap_or_else(|error| Err(error.into()));
-    exit_status(ending.unwrap_or_else(|error| failure(&error)))
+    ending.unwrap_or_else(|error| failure(&error))
 }
 
-fn exit_status(ending: Ending) -> ExitCode {
+fn exit_status(ending: Ending, options: &ClusterOptions) -> ExitCode {
     match ending {
         Ending::Complete | Ending::Measured(_) => ExitCode::SUCCESS,
         Ending::Halted(Halt::Stopped | Halt::Deserted) => ExitCode::from(STOPPED),
         Ending::Halted(halt) => {
-            process::print_line(&format!("logstep: {}", halt.cause().unwrap_or_default()));
-            ExitCode::FAILURE
+            options.report_failure(halt.cause().unwrap_or_default(), halt.is_of_calls())
         }
     }
 }

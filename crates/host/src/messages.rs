@@ -222,7 +222,7 @@ impl membership::Ending for Ending {
     }
 
     fn is_failure(&self) -> bool {
-        matches!(self, Self::Halted(Halt::Failed(_) | Halt::BadTasks { .. }))
+        matches!(self, Self::Halted(Halt::Failed(_) | Halt::BadReducer(_) | Halt::BadTasks { .. }))
     }
 }
 

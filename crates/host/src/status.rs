@@ -151,7 +151,13 @@ pub fn read(state: &Path) -> Result<Status> {
         (.., Life::Waiting { cause }) => {
             (status.state, status.waiting_for) = (State::Running, Some(cause));
         }
-        (_, Some(Ending::Halted(Halt::Failed(cause) | Halt::BadTasks { cause, .. })), _) => {
+        (
+            _,
+            Some(Ending::Halted(
+                Halt::Failed(cause) | Halt::BadReducer(cause) | Halt::BadTasks { cause, .. },
+            )),
+            _,
+        ) => {
             (status.state, status.error) = (State::Failed, Some(cause.clone()));
         }
         (Some(_), ..) => status.waiting_for = Some(AWAITS_PUBLISHING.into()),

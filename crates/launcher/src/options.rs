@@ -1,6 +1,6 @@
 //! The options that say where and how a job runs. None of them changes its answer.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use clap::{Args, Command, FromArgMatches, value_parser};
 use logstep_api::{
@@ -8,6 +8,10 @@ use logstep_api::{
     size::{format_size, parse_size},
 };
 use logstep_collective::topology::Radix;
+use logstep_io::{fs, process::print_line};
+
+/// See [`ClusterOptions::account`].
+const CALLS_FAILED: u8 = 3;
 
 /// The smallest budget in which a node's buffers fit.
 pub const LEAST_BUDGET_BYTES: u64 = 16 << 20;
@@ -132,6 +136,12 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "FILE", hide = true)]
     pub series: Option<PathBuf>,
 
+    // Gains a script the whole message of a failure, and its kind. Off, because people read stderr. The
+    // Python module sets it. See journal/python-outcomes.md.
+    /// A file that gets the message of a failure. The status is then 3 if the job's own calls have failed
+    #[arg(long, value_name = "FILE", hide = true)]
+    pub account: Option<PathBuf>,
+
     /// The job's own options whose values differ between the tasks that a launcher starts.
     #[arg(skip)]
     pub per_task_options: &'static [&'static str],
@@ -184,6 +194,13 @@ impl ClusterOptions {
     pub fn memory_for_planning(&self) -> Option<u64> {
         let default = || crate::resources::Resources::of_this_machine().node_size(self, 1, 0).ok();
         self.memory.or_else(|| default().map(|(bytes, _)| bytes))
+    }
+
+    /// Tells whoever has started this host why the job has failed, and gives the exit status.
+    pub fn report_failure(&self, cause: &str, is_of_calls: bool) -> ExitCode {
+        print_line(&format!("logstep: {cause}"));
+        let is_told = self.account.as_ref().is_some_and(|file| fs::write(file, cause).is_ok());
+        if is_told && is_of_calls { ExitCode::from(CALLS_FAILED) } else { ExitCode::FAILURE }
     }
 
     /// What the user has vouched for.

@@ -343,11 +343,12 @@ impl Coordinator {
         }
         // Ctrl-C also kills the job's own commands. Check for it first, so that the job ends as
         // stopped and not as failed.
-        let failure = || report.failure.or_else(|| self.health.fatal(&self.members, false));
+        let failure =
+            || report.failure.map(Halt::Failed).or_else(|| self.health.halt(&self.members));
         if let Some(halt) = requested_halt
             .or(unlisted.err())
             .or_else(|| self.health.host_status.objection.clone())
-            .or_else(|| failure().map(Halt::Failed))
+            .or_else(failure)
             .or_else(|| self.urgent_refusal())
         {
             self.stop(halt, now);
@@ -690,7 +691,7 @@ impl Coordinator {
             return;
         }
         let halt = match (halt, self.health.bad_tasks()) {
-            (Halt::Failed(cause), bad) if !bad.is_empty() => {
+            (Halt::Failed(cause) | Halt::BadReducer(cause), bad) if !bad.is_empty() => {
                 let tasks = BadTasks { all: bad.clone(), damaged: self.health.damaged_tasks() };
                 Halt::BadTasks { cause, tasks }
             }

@@ -14,3 +14,5 @@
 - [Reads that no run has seen, or that no record names, cannot be missed](reads-that-no-run-has-seen.md)
 - [Bytes that change without a sign reach the output](bytes-that-change-without-a-sign.md)
 - [One sick host fails the samples of `--each`](one-sick-host-fails-each.md)
+- [Two Python steps see different listings of `/tmp`](python-steps-mix-listings-of-tmp.md)
+- [`undo` cannot bring back an unfinished Python step](undo-misses-an-unfinished-python-step.md)

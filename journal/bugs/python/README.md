@@ -114,3 +114,13 @@
 - [`undo` did not bring back a Python job's work](python-undo.md)
 - [A task that woke from a pause put an old round's file over a newer one](python-woken-task-writes-an-old-round.md)
 - [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md)
+- [A caught failure failed later steps, hid a mended input, or barred the resume](caught-failure-shifts-the-steps.md)
+- [A step that was killed at its end ignored a corrected input](sealed-step-misses-an-edit.md)
+- [A resume mixed two versions of a table that SQL names, or of a function that a pickle names](resume-misses-unnamed-definitions.md)
+- [NumPy from `pip install --target` failed a job](target-folder-taken-for-own-code.md)
+- [A resume missed a cut file, a killed attempt's file, or a purge of its own disk](purges-that-a-resume-missed.md)
+- [Keys shared `$TMPDIR`, and `$LOGSTEP_OUT` if they read the variable](keys-share-their-folders.md)
+- [A generator of tasks that cleared its items gave empty tasks](generator-of-tasks-is-drained.md)
+- [A resume missed a constant from `__main__`, a docstring or an annotation](resume-misses-main-and-docstrings.md)
+- [A pysam file with `threads=2` hung every task](pysam-threads-hang-workers.md)
+- [`undo` did not stop a script, and left the undone tasks' files](undo-between-steps.md)

@@ -35,7 +35,8 @@ impl Args {
         );
         // The workers die with their script, and a host without them could only fail its tasks.
         set_parent_process_death_signal(Some(Signal::KILL))?;
-        self.cluster.per_task_options = &["--workers", "--written", "--named-inputs", "--series"];
+        self.cluster.per_task_options =
+            &["--workers", "--written", "--named-inputs", "--series", "--account"];
         self.cluster.ignores_launcher = self.alone;
         let step = Step::new(self.step, self.output.with_added_extension("state"));
         let status = logstep_engine::run(step, &self.output, &self.cluster);

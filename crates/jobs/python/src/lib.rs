@@ -33,6 +33,8 @@ use self::{
 /// The digest of this job's code. The Python module makes that of its own.
 pub const DIGEST: &str = env!("DIGEST");
 
+const UNDONE: &str = "undone";
+
 /// The state folder of the step that a script worked on last, if `state` is a script's. Otherwise
 /// `state` itself. With `overwrite`, that need not be the step with the highest number.
 pub fn latest_step(state: &Path) -> PathBuf {
@@ -70,7 +72,12 @@ pub fn has_kept_earlier(step: &Path) -> std::io::Result<bool> {
 
 /// Tells the next launch of a script that it may go back to an environment which has been replaced.
 pub fn note_undo(state: &Path) -> std::io::Result<()> {
-    std::fs::write(records_of_runs(state)?.join("undone"), "")
+    std::fs::write(records_of_runs(state)?.join(UNDONE), "")
+}
+
+/// Whether that note is there. The next run that discards work removes it.
+fn has_been_undone(state: &Path) -> std::io::Result<bool> {
+    logstep_io::fs::try_exists(records_of_runs(state)?.join(UNDONE))
 }
 
 /// As `folder_in` of `_runs.py`.

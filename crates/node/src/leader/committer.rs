@@ -518,7 +518,7 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
         }
         // The coordinator takes an error on the only member for one that every host would meet. If
         // it comes of that member's mount, a host outside the view may still finish the job.
-        Stop::Halt(Halt::Failed(_))
+        Stop::Halt(Halt::Failed(_) | Halt::BadReducer(_))
             if writer.opening.view.hosts.len() == 1 && hand_over(runtime, None) => {}
         Stop::Halt(halt) => writer.halt(halt.clone()),
         // A later epoch may have swept this one's files away, and will meet any error that is real.

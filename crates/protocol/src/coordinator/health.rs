@@ -31,7 +31,7 @@ use tasks::FailedTasks;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{HostStatus, Memory, lost_reducers::Suspicion, scheduler::Scheduler};
-use crate::message::record::BadTasks;
+use crate::message::record::{BadTasks, Halt};
 use crate::{
     judge::{Fault, Holdup, Judge},
     members::Members,
@@ -438,6 +438,13 @@ impl Health {
             .fatal(self.milestone(), members)
             .or_else(|| self.suspicion.verdict.clone())
             .or_else(bad_tasks)
+    }
+
+    /// How the launch has to end, if there is a [fatal](Self::fatal) failure while it is at work.
+    pub fn halt(&self, members: &Members) -> Option<Halt> {
+        let cause = self.fatal(members, false)?;
+        let is_reducers = self.steps.is_reducer_at_fault(self.milestone(), members);
+        Some(if is_reducers { Halt::BadReducer(cause) } else { Halt::Failed(cause) })
     }
 
     /// Why the job has to fail without saving, if it does.

@@ -174,7 +174,9 @@ impl Bench {
 
     fn failure(&mut self) -> String {
         match self.coordinator.poll_effect() {
-            Some(Effect::Halt(Halt::Failed(why) | Halt::BadTasks { cause: why, .. })) => why,
+            Some(Effect::Halt(
+                Halt::Failed(why) | Halt::BadReducer(why) | Halt::BadTasks { cause: why, .. },
+            )) => why,
             other => panic!("{other:?}"),
         }
     }

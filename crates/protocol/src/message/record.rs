@@ -250,6 +250,8 @@ pub enum Halt {
     },
     /// Its last hosts were told to leave, and its work is saved. Any other host goes on with the job.
     Deserted,
+    /// Because a reducer has failed for good, with this message for the user.
+    BadReducer(String),
 }
 
 /// Tasks that have failed for good.
@@ -267,8 +269,15 @@ impl Halt {
         match self {
             Self::Stopped | Self::Deserted => None,
             Self::Undone { .. } => Some("`logstep undo` has taken this run back"),
-            Self::Failed(cause) | Self::BadTasks { cause, .. } => Some(cause),
+            Self::Failed(cause) | Self::BadReducer(cause) | Self::BadTasks { cause, .. } => {
+                Some(cause)
+            }
         }
+    }
+
+    /// Whether calls into the job are to blame, and not its storage, its hosts or its saved work.
+    pub fn is_of_calls(&self) -> bool {
+        matches!(self, Self::BadTasks { .. } | Self::BadReducer(_))
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a call puts at stake in a file that tasks may have left. The script and later steps are held to this one rule.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     fs::{self, File, Metadata},
     io::{self, ErrorKind, Read, Seek, SeekFrom},
     os::unix::fs::MetadataExt,
@@ -10,7 +10,7 @@ use std::{
 };
 
 use logstep_api::Change;
-use logstep_io::fs::if_present;
+use logstep_io::{fs::if_present, process::machine_name};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -29,9 +29,20 @@ pub enum Deed {
     /// It empties, replaces, moves or removes it.
     Clears,
     /// As a task's call ends, what it has last done there is to write something, and that is there.
-    Leaves { is_empty: bool },
+    Leaves(Left),
     /// As one ends, it has last removed or moved what was there, so no task counts on that.
     TakesAway,
+}
+
+/// What a task has left at a path. Lists of 4d26361e say only whether it was empty.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Left {
+    is_empty: bool,
+    #[serde(default)]
+    bytes: u64,
+    /// Where the task ran.
+    #[serde(default)]
+    pub machine: String,
 }
 
 /// What a file holds, and must go on beginning with.
@@ -54,8 +65,9 @@ pub struct Doer {
     /// The paths at which it has found nothing.
     own: HashSet<PathBuf>,
     made: BTreeSet<(PathBuf, Change)>,
-    /// Each with whether the file that a call has left is empty, if it has left one.
-    ends: HashSet<(PathBuf, Option<bool>)>,
+    /// The fewest bytes that a call has left at each.
+    left: HashMap<PathBuf, u64>,
+    taken_away: HashSet<PathBuf>,
 }
 
 impl Doer {
@@ -93,11 +105,17 @@ impl Doer {
         last: Change,
         note: impl FnOnce(Deed) -> io::Result<()>,
     ) -> io::Result<()> {
-        let found = if last == Change::Remove { None } else { entry_at(path)? };
-        let end = (path.to_owned(), found.as_ref().map(is_empty));
-        if !self.ends.contains(&end) {
-            note(end.1.map_or(Deed::TakesAway, |is_empty| Deed::Leaves { is_empty }))?;
-            self.ends.insert(end);
+        match if last == Change::Remove { None } else { Left::at(path)? } {
+            Some(left) if self.left.get(path).is_none_or(|&it| left.least_bytes() < it) => {
+                let bytes = left.least_bytes();
+                note(Deed::Leaves(left))?;
+                self.left.insert(path.to_owned(), bytes);
+            }
+            None if !self.taken_away.contains(path) => {
+                note(Deed::TakesAway)?;
+                self.taken_away.insert(path.to_owned());
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -128,14 +146,25 @@ impl Content {
     }
 }
 
-/// Whether what a task has left at a path is gone, or has been emptied.
-pub fn is_lost(path: &Path, was_empty: bool) -> io::Result<bool> {
-    logstep_io::fs::revalidate(path);
-    Ok(entry_at(path)?.is_none_or(|it| is_empty(&it) && !was_empty))
+impl Left {
+    /// What is at a path now, if anything.
+    pub fn at(path: &Path) -> io::Result<Option<Self>> {
+        Ok(entry_at(path)?.map(|found| Self {
+            is_empty: found.is_file() && found.len() == 0,
+            bytes: if found.is_file() { found.len() } else { 0 },
+            machine: machine_name(),
+        }))
+    }
+
+    pub fn least_bytes(&self) -> u64 {
+        self.bytes.max((!self.is_empty).into())
+    }
 }
 
-fn is_empty(found: &Metadata) -> bool {
-    found.is_file() && found.len() == 0
+/// Whether what tasks have left at a path is gone, or is a file of fewer bytes than any has left.
+pub fn is_lost(path: &Path, least_bytes: u64) -> io::Result<bool> {
+    logstep_io::fs::revalidate(path);
+    Ok(entry_at(path)?.is_none_or(|it| it.is_file() && it.len() < least_bytes))
 }
 
 /// An NFS client asks its server as it opens a file.

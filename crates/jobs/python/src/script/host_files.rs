@@ -1,8 +1,8 @@
 //! What each step's tasks have changed in host paths, where they have no fence.
 //!
 //! Such a step is no pure function: its saved work stands for those files too. So it holds only until the job itself
-//! clears one of them, by its script or by a later step, or until anybody has removed or emptied one. Others' edits are
-//! not compared. See `journal/python-host-paths.md`.
+//! clears one of them, by its script or by a later step, or until anybody has removed one or cut it short. Others' other
+//! edits are not compared. See `journal/python-host-paths.md`.
 //!
 //! The folder `step-N.host-files` has a list of each node's [`Deed`]s in that step. The folder `script` in it has those
 //! that scripts have then done to the same files.
@@ -16,10 +16,13 @@ use std::{
 
 use anyhow::Result;
 use logstep_api::{Version, parallel};
-use logstep_io::{fs::if_present, process::random_bytes};
+use logstep_io::{
+    fs::if_present,
+    process::{machine_name, random_bytes},
+};
 
 use super::{
-    deeds::{Deed, is_lost},
+    deeds::{Deed, Left, is_lost},
     job::real,
     records::{self, TermLines},
 };
@@ -83,7 +86,9 @@ impl HostFiles {
             return Ok(cleared);
         }
         let later = self.steps()?.into_iter().filter(|&it| it > step).map(|it| (it, By::Tasks));
-        for (list, by) in later.chain([(step, By::Script)]) {
+        // A run that has been taken back has left its deeds among the step's own.
+        let undone = crate::has_been_undone(&self.state)?.then_some((step, By::Tasks));
+        for (list, by) in later.chain([(step, By::Script)]).chain(undone) {
             for (path, deed) in self.read(list, by)? {
                 if own.steps_below(&path).next().is_some() && deed.has_cleared(&path)? {
                     cleared.insert(path);
@@ -93,12 +98,17 @@ impl HostFiles {
         Ok(cleared)
     }
 
-    /// Those of the paths that a step's tasks have left, and that `count`, which are gone or emptied.
-    pub fn lost(&self, step: u64, counts: impl Fn(&Path) -> bool) -> Result<Vec<PathBuf>> {
-        let (mut left, mut taken) = (BTreeMap::new(), BTreeSet::new());
+    /// Those of the paths that a step's tasks have left, and that `count`, which are gone or cut short. Each comes with
+    /// whether a task on this machine has left it.
+    pub fn lost(&self, step: u64, counts: impl Fn(&Path) -> bool) -> Result<Vec<(PathBuf, bool)>> {
+        let (mut left, mut taken, machine) = (BTreeMap::new(), BTreeSet::new(), machine_name());
         for (path, deed) in self.read(step, By::Tasks)? {
             match deed {
-                Deed::Leaves { is_empty } => *left.entry(path).or_default() |= is_empty,
+                Deed::Leaves(it) => {
+                    let (least_bytes, is_of_here) = left.entry(path).or_insert((u64::MAX, false));
+                    *least_bytes = it.least_bytes().min(*least_bytes);
+                    *is_of_here |= it.machine == machine;
+                }
                 Deed::TakesAway => _ = taken.insert(path),
                 _ => {}
             }
@@ -110,12 +120,29 @@ impl HostFiles {
                 && counts(path)
         });
         let left = Vec::from_iter(left);
-        let findings = parallel::map(&left, |(path, was_empty)| is_lost(path, *was_empty));
+        let findings = parallel::map(&left, |(path, (least_bytes, _))| is_lost(path, *least_bytes));
         let mut lost = Vec::new();
-        for ((path, _), is_lost) in left.into_iter().zip(findings) {
-            lost.extend(is_lost?.then_some(path));
+        for ((path, (_, is_of_here)), is_lost) in left.into_iter().zip(findings) {
+            lost.extend(is_lost?.then_some((path, is_of_here)));
         }
         Ok(lost)
+    }
+
+    /// As a step ends, notes what only attempts that were killed have left. Their retries may have counted on it.
+    pub fn note_leftovers(&self, step: u64) -> Result<()> {
+        let (mut changed, mut ended) = (BTreeSet::new(), BTreeSet::new());
+        for (path, deed) in self.read(step, By::Tasks)? {
+            let is_an_end = matches!(deed, Deed::Leaves(_) | Deed::TakesAway);
+            if is_an_end { &mut ended } else { &mut changed }.insert(path);
+        }
+        for path in changed.difference(&ended) {
+            let Some(left) = Left::at(path)? else { continue };
+            match self.note(step, By::Tasks, path, &Deed::Leaves(left)) {
+                Err(error) if !TermLines::is_closed(&error) => return Err(error.into()),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Once those deeds have been found harmless. The step's own tasks may then go on with its files.

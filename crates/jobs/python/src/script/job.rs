@@ -202,12 +202,13 @@ impl Job {
     }
 
     /// The first few paths that are not as a saved step has found them. Its tasks' inputs lie in `places`.
+    /// There is no answer unless the step has sealed a result.
     pub fn changed_since(
         &self,
         step: u64,
         working: &Path,
         places: &[PathBuf],
-    ) -> Result<Vec<String>> {
+    ) -> Result<Option<Vec<String>>> {
         let folders = places.iter().fold(self.folders.clone(), |all, it| all.sharing(it));
         let may_differ = |path: &Path| {
             let is_hosts_own = match folders.place_of(path) {
@@ -222,7 +223,7 @@ impl Job {
         let changed = finished::changed_since(&state, working, &self.trust, &may_differ)?;
         let name =
             |path: PathBuf| path.strip_prefix(working).unwrap_or(&path).display().to_string();
-        Ok(changed.unwrap_or(vec![state]).into_iter().take(PATHS_NAMED).map(name).collect())
+        Ok(changed.map(|all| all.into_iter().take(PATHS_NAMED).map(name).collect()))
     }
 
     /// The steps whose tasks have changed a real path in a host path, or anything below it.
@@ -252,8 +253,8 @@ impl Job {
         Ok(())
     }
 
-    /// The name of a file that a step's tasks have changed in a host path, and that has been cleared since. Tasks run
-    /// anywhere if the launch `has_others`, so nothing can count on what they leave on a host's own disk.
+    /// The name of a file that a step's tasks have changed in a host path, and that has been cleared since. If the
+    /// launch `has_others`, what lies on their own disks is out of sight.
     pub fn cleared_since(&self, step: u64, has_others: bool) -> Result<Option<String>> {
         let cleared = self.host_files.cleared(step)?;
         if cleared.is_empty() {
@@ -263,8 +264,8 @@ impl Job {
         if let Some(path) = cleared.iter().find(|it| counts(it)) {
             return Ok(Some(self.name_of(path)));
         }
-        for path in self.host_files.lost(step, counts)? {
-            if !has_others || self.is_on_shared_storage(&path)? {
+        for (path, is_of_here) in self.host_files.lost(step, counts)? {
+            if !has_others || is_of_here || self.is_on_shared_storage(&path)? {
                 return Ok(Some(self.name_of(&path)));
             }
         }
@@ -327,6 +328,10 @@ impl Job {
     pub fn end_step(&self, leads: bool) -> Result<()> {
         self.held.renew(&self.state)?;
         self.lead.iter().try_for_each(Lead::renew_folder)?;
+        if leads && !self.host_paths.is_empty() {
+            let step = self.progress().step;
+            self.host_files.note_leftovers(step)?;
+        }
         if leads && self.followed.lock().is_empty() {
             let (step, (versions, last)) = (self.progress().step, &mut *self.first_versions.lock());
             self.add_step(versions, step)?;

@@ -351,6 +351,14 @@ impl FailedSteps {
         Some(error_message(crash, times) + &other_causes(crash, crashes))
     }
 
+    /// Whether there is such an error, and a reducer has failed for a reason of its own.
+    pub fn is_reducer_at_fault(&self, milestone: Milestone, members: &Members) -> bool {
+        let is_own = |it: &Failure| {
+            it.attempt.work.is_call() && !it.may_be_an_outage() && it.origin != Origin::WrongMount
+        };
+        self.fatal(milestone, members).is_some() && self.held_against_work(milestone).any(is_own)
+    }
+
     /// The error with which the job must end at once, if a commit keeps crashing its leader. It cannot
     /// save first, since that takes a commit.
     pub fn fatal_commit(&self, milestone: Milestone, members: &Members) -> Option<String> {

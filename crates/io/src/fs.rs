@@ -77,22 +77,22 @@ pub fn write(path: impl AsRef<Path>, bytes: impl AsRef<[u8]>) -> io::Result<()> 
 
 /// Describes what a path leads to.
 pub fn metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
-    machine::current().files.metadata(path.as_ref(), true)
+    machine::files().metadata(path.as_ref(), true)
 }
 
 /// See [`FileSystem::revalidate`](crate::traits::FileSystem::revalidate).
 pub fn revalidate(path: &Path) {
-    machine::current().files.revalidate(path);
+    machine::files().revalidate(path);
 }
 
 /// See [`FileSystem::fresh_metadata`](crate::traits::FileSystem::fresh_metadata).
 pub fn fresh_metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
-    machine::current().files.fresh_metadata(path.as_ref())
+    machine::files().fresh_metadata(path.as_ref())
 }
 
 /// Describes a name, without following a symbolic link.
 pub fn symlink_metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
-    machine::current().files.metadata(path.as_ref(), false)
+    machine::files().metadata(path.as_ref(), false)
 }
 
 /// Whether a path leads anywhere. The answer may come from the client's cache.
@@ -135,24 +135,24 @@ pub fn unreadable(path: &Path) -> String {
 /// Lists a folder, in any order.
 pub fn read_dir(path: impl AsRef<Path>) -> io::Result<ReadDir> {
     let folder = path.as_ref().to_owned();
-    Ok(ReadDir { names: machine::current().files.list(&folder)?, folder })
+    Ok(ReadDir { names: machine::files().list(&folder)?, folder })
 }
 
 /// Like [`read_dir`], but fails if the path's last name is a symbolic link.
 pub fn read_dir_unless_link(path: impl AsRef<Path>) -> io::Result<ReadDir> {
     let folder = path.as_ref().to_owned();
-    Ok(ReadDir { names: machine::current().files.list_unless_link(&folder)?, folder })
+    Ok(ReadDir { names: machine::files().list_unless_link(&folder)?, folder })
 }
 
 /// What a symbolic link holds.
 pub fn read_link(path: impl AsRef<Path>) -> io::Result<PathBuf> {
-    machine::current().files.read_link(path.as_ref())
+    machine::files().read_link(path.as_ref())
 }
 
 /// Where a path leads, with no symbolic link and no `..` in it. Its last names need not exist.
 pub fn resolve(path: impl AsRef<Path>) -> io::Result<PathBuf> {
     let path = path::absolute(path)?;
-    match (machine::current().files.canonicalize(&path), path.parent()) {
+    match (machine::files().canonicalize(&path), path.parent()) {
         (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => {
             let mut resolved = resolve(parent)?;
             match path.components().next_back() {
@@ -167,22 +167,22 @@ pub fn resolve(path: impl AsRef<Path>) -> io::Result<PathBuf> {
 
 /// The account that this process runs as.
 pub fn user() -> u32 {
-    machine::current().files.user()
+    machine::files().user()
 }
 
 /// See [`FileSystem::create_private_dir`](crate::traits::FileSystem::create_private_dir).
 pub fn create_private_dir(path: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.create_private_dir(path.as_ref())
+    machine::files().create_private_dir(path.as_ref())
 }
 
 /// See [`FileSystem::access`](crate::traits::FileSystem::access).
 pub fn access(path: impl AsRef<Path>) -> io::Result<Option<Access>> {
-    machine::current().files.access(path.as_ref())
+    machine::files().access(path.as_ref())
 }
 
 /// See [`FileSystem::set_access`](crate::traits::FileSystem::set_access).
 pub fn set_access(path: impl AsRef<Path>, access: &Access) -> io::Result<()> {
-    machine::current().files.set_access(path.as_ref(), access)
+    machine::files().set_access(path.as_ref(), access)
 }
 
 /// Whether two files are known to have the same owner, group, mode and ACLs.
@@ -194,32 +194,32 @@ pub fn have_same_access(one: impl AsRef<Path>, other: impl AsRef<Path>) -> io::R
 
 /// See [`FileSystem::stripe`](crate::traits::FileSystem::stripe).
 pub fn stripe(folder: impl AsRef<Path>, model: impl AsRef<Path>) -> io::Result<Striping> {
-    machine::current().files.stripe(folder.as_ref(), model.as_ref())
+    machine::files().stripe(folder.as_ref(), model.as_ref())
 }
 
 /// See [`FileSystem::is_shut_out_by_project`](crate::traits::FileSystem::is_shut_out_by_project).
 pub fn is_shut_out_by_project(folder: &Path, into: &Path) -> io::Result<bool> {
-    machine::current().files.is_shut_out_by_project(folder, into)
+    machine::files().is_shut_out_by_project(folder, into)
 }
 
 /// See [`FileSystem::look_up_afresh`](crate::traits::FileSystem::look_up_afresh).
 pub fn look_up_afresh(path: impl AsRef<Path>) {
-    machine::current().files.look_up_afresh(path.as_ref());
+    machine::files().look_up_afresh(path.as_ref());
 }
 
 /// See [`FileSystem::remove_below`](crate::traits::FileSystem::remove_below).
 pub fn remove_below(root: &Path, name: impl AsRef<Path>, kind: FileKind) -> io::Result<()> {
-    machine::current().files.remove_below(root, name.as_ref(), kind)
+    machine::files().remove_below(root, name.as_ref(), kind)
 }
 
 /// See [`FileSystem::guard`](crate::traits::FileSystem::guard).
 pub fn guard(folder: &Path, place: Place) -> io::Result<()> {
-    machine::current().files.guard(folder, place)
+    machine::files().guard(folder, place)
 }
 
 /// See [`FileSystem::guarded_path`](crate::traits::FileSystem::guarded_path).
 pub fn guarded_path(path: &Path) -> PathBuf {
-    machine::current().files.guarded_path(path)
+    machine::files().guarded_path(path)
 }
 
 /// The path that the user knows, for one that may have come from [`guarded_path`].
@@ -229,47 +229,47 @@ pub fn plain_path(path: &Path) -> PathBuf {
 
 /// Makes a folder in one that exists.
 pub fn create_dir(path: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.create_dir(path.as_ref())
+    machine::files().create_dir(path.as_ref())
 }
 
 /// Makes a folder and its parents, unless they exist.
 pub fn create_dir_all(path: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.create_dir_all(path.as_ref())
+    machine::files().create_dir_all(path.as_ref())
 }
 
 /// Removes a name that is not a folder's.
 pub fn remove_file(path: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.remove_file(path.as_ref())
+    machine::files().remove_file(path.as_ref())
 }
 
 /// Removes an empty folder.
 pub fn remove_dir(path: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.remove_dir(path.as_ref())
+    machine::files().remove_dir(path.as_ref())
 }
 
 /// Removes a folder with all that it holds.
 pub fn remove_dir_all(path: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.remove_dir_all(path.as_ref())
+    machine::files().remove_dir_all(path.as_ref())
 }
 
 /// Renames atomically.
 pub fn rename(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.rename(from.as_ref(), to.as_ref())
+    machine::files().rename(from.as_ref(), to.as_ref())
 }
 
 /// Gives a file a second name, unless that name is taken.
 pub fn hard_link(original: impl AsRef<Path>, link: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.hard_link(original.as_ref(), link.as_ref())
+    machine::files().hard_link(original.as_ref(), link.as_ref())
 }
 
 /// Sets when the file was last written that a path leads to, if it still does.
 pub fn set_modified(path: impl AsRef<Path>, date: SystemTime) -> io::Result<()> {
-    machine::current().files.set_modified(path.as_ref(), date)
+    machine::files().set_modified(path.as_ref(), date)
 }
 
 /// Makes a symbolic link.
 pub fn symlink(target: impl AsRef<Path>, link: impl AsRef<Path>) -> io::Result<()> {
-    machine::current().files.symlink(target.as_ref(), link.as_ref())
+    machine::files().symlink(target.as_ref(), link.as_ref())
 }
 
 /// See [`FileSystem::take_request_count`](crate::traits::FileSystem::take_request_count).
@@ -279,17 +279,17 @@ pub fn take_request_count() -> u64 {
 
 /// Describes the mount that a path lies on.
 pub fn volume(path: impl AsRef<Path>) -> io::Result<Volume> {
-    machine::current().files.volume(path.as_ref())
+    machine::files().volume(path.as_ref())
 }
 
 /// See [`FileSystem::mounts`](crate::traits::FileSystem::mounts).
 pub fn all_mounts() -> Vec<crate::mounts::Mount> {
-    machine::current().files.mounts()
+    machine::files().mounts()
 }
 
 /// The points at which `/etc/fstab` has a file system, and this machine has none.
 pub fn missing_mounts() -> Vec<PathBuf> {
-    let declared = machine::current().files.declared_mounts();
+    let declared = machine::files().declared_mounts();
     let mounted = if declared.is_empty() { Vec::new() } else { all_mounts() };
     let is_in_table = |point: &PathBuf| mounted.iter().any(|it| it.point == *point);
     // The table of mounts has no links. Nor is a point that is in it looked at, since its server may hang.

@@ -16,6 +16,7 @@ mod machine;
 pub mod mounts;
 pub mod net;
 pub mod process;
+pub mod pulse;
 pub mod sync;
 pub mod task;
 pub mod thread;

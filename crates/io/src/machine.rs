@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 
 use crate::{
     linux::Linux,
+    pulse,
     traits::{Clock, FileSystem, Processes, Threads, Transport},
 };
 
@@ -47,6 +48,12 @@ pub fn install(machine: Machine) {
 #[inline]
 pub(crate) fn current() -> &'static Machine {
     SIMULATED.get().unwrap_or(&LINUX)
+}
+
+/// The file system, for one call, with which the calling thread's [`pulse`] beats.
+pub(crate) fn files() -> &'static dyn FileSystem {
+    pulse::beat();
+    current().files
 }
 
 #[inline]

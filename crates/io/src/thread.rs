@@ -2,12 +2,12 @@
 
 use std::{io, pin::pin, time::Duration};
 
-use crate::{machine, traits::Routine};
+use crate::{machine, pulse::passed_on, traits::Routine};
 
 /// Starts a thread, or says why it cannot. The name is for debuggers and `top`. Nobody can wait for
 /// the thread, except through a channel.
 pub fn spawn<T>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> io::Result<()> {
-    machine::current().threads.spawn(name, Box::new(|| drop(work())))
+    machine::current().threads.spawn(name, Box::new(passed_on(|| drop(work()))))
 }
 
 /// Calls `work` on each item in a thread of its own, and gives the results in order. The caller
@@ -19,10 +19,9 @@ pub fn each<T: Send, R: Send>(
     let items: Vec<_> = items.into_iter().collect();
     let mut results: Vec<Option<R>> = items.iter().map(|_| None).collect();
     let work = &work;
-    let routines = items
-        .into_iter()
-        .zip(&mut results)
-        .map(|(item, result)| Box::new(move || *result = Some(work(item))) as Routine<'_>);
+    let routines = items.into_iter().zip(&mut results).map(|(item, result)| {
+        Box::new(passed_on(move || *result = Some(work(item)))) as Routine<'_>
+    });
     machine::current().threads.run_all(routines.collect());
     results.into_iter().map(|result| result.expect("every routine has run")).collect()
 }
@@ -34,7 +33,7 @@ pub fn join<A: Send, B: Send>(
 ) -> (A, B) {
     let (mut a, mut b) = (None, None);
     let both: Vec<Routine<'_>> =
-        vec![Box::new(|| a = Some(first())), Box::new(|| b = Some(second()))];
+        vec![Box::new(passed_on(|| a = Some(first()))), Box::new(passed_on(|| b = Some(second())))];
     machine::current().threads.run_all(both);
     a.zip(b).expect("every routine has run")
 }

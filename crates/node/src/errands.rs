@@ -10,7 +10,11 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use anyhow::Error;
 use logstep_api::Context;
-use logstep_io::{sync::Mutex, time::Instant};
+use logstep_io::{
+    pulse::{self, Pulse},
+    sync::Mutex,
+    time::Instant,
+};
 use logstep_protocol::{
     message::{
         answer::Answer,
@@ -30,7 +34,7 @@ pub use ranges::HeldRange;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{
-    blocking::blocking,
+    blocking::start_blocking,
     monitor::Watched,
     node_state::NodeState,
     runtime::{JobRuntime, RuntimeSlot},
@@ -128,11 +132,13 @@ impl Errands {
         };
         let has_reducers = work == Some(Work::Store);
         let watched = work.map(|work| self.node_state.monitor.watch(work));
+        // An early reading is no part of a wave either.
+        let pulse = watched.as_ref().map_or_else(|| Some(Pulse::default()), Watched::pulse);
         let attempt =
             Attempt { cx: cx.clone(), watched, has_reducers, recalled: None, error: None };
         self.attempts.insert(ticket, attempt);
         let (opening, ends, parts) = (self.opening.clone(), self.ends.clone(), self.parts.clone());
-        drop(blocking(move || {
+        start_blocking(pulse, move || {
             let uplink = &runtime.node_state.uplink;
             let runner =
                 Runner { runtime: &runtime, opening: &opening, cx: &cx, manifests: &manifests };
@@ -140,7 +146,7 @@ impl Errands {
             let damage = |errors| all_damage(errors, uplink.id.host).map(Answer::Damaged);
             let _ = ends.send((ticket, answer.or_else(damage)));
             uplink.news.notify_one();
-        }));
+        });
     }
 
     /// One that is recalled is listed until it has left its bookmarks, or seems to hang.
@@ -217,7 +223,9 @@ impl Runner<'_> {
 
     /// Notes that long work gets on, and fails if it is no longer wanted.
     fn go_on(&self) -> Result<(), run::Error> {
-        self.runtime.node_state.monitor.note_traffic();
+        if !pulse::beat() {
+            self.runtime.node_state.monitor.note_traffic_of_wave();
+        }
         self.cx.check_wanted().map_err(|_| run::Error::Cancelled)
     }
 }

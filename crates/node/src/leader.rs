@@ -35,7 +35,7 @@ use logstep_protocol::{
 use logstep_state::{cleanup, timeline};
 use logstep_timing::{LONGEST_TICK, ROUND, SILENCE};
 
-use super::{blocking::blocking, node_state::NodeState, runtime::RuntimeSlot};
+use super::{blocking::start_blocking, node_state::NodeState, runtime::RuntimeSlot};
 
 /// Leads one epoch.
 pub struct Leader {
@@ -284,7 +284,7 @@ impl Leader {
             (Some(runtime), _) => {
                 let watched = node_state.monitor.watch(Work::Commit);
                 let presence = Arc::downgrade(&self.presence);
-                drop(blocking(move || {
+                start_blocking(watched.pulse(), move || {
                     let recovered =
                         Committer::recover(writer, runtime, || presence.strong_count() > 0);
                     drop(watched);
@@ -292,14 +292,14 @@ impl Leader {
                         let _ = done.send(recovered);
                     }
                     node_state.uplink.news.notify_one();
-                }));
+                });
             }
             (None, Some(halt)) => {
                 let watched = node_state.monitor.watch(Work::Commit);
-                drop(blocking(move || {
+                start_blocking(watched.pulse(), move || {
                     writer.halt(halt);
                     drop(watched);
-                }));
+                });
             }
             (None, None) => return State::Loading(startup, writer),
         }
@@ -350,7 +350,7 @@ impl Leading {
         if self.told_host.is_none() {
             tracing::info!("the nodes have reported, and work goes on");
         }
-        if let Some(delay) = self.latency_probe.as_ref().and_then(LatencyProbe::read) {
+        if let Some(delay) = self.latency_probe.as_mut().and_then(LatencyProbe::read) {
             self.coordinator.handle_storage_delay(delay, now);
             let (window, outstanding) = (self.coordinator.window(), report.claims.outstanding);
             tracing::debug!(target: "throttle", delay_ms = delay.as_millis(), window, outstanding);
@@ -389,13 +389,13 @@ impl Leading {
             committer.handle_revision(opening, position);
         }
         let watched = node_state.monitor.watch_commit(self.coordinator.milestone());
-        drop(blocking(move || {
+        start_blocking(watched.pulse(), move || {
             watched.wait_for_host();
             if let Some(outcome) = committer.carry_out(effect, usage) {
                 let _ = done.send((committer, outcome));
                 node_state.uplink.news.notify_one();
             }
-        }));
+        });
     }
 
     fn take_outcome(&mut self, node_state: &NodeState, now: Duration) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use logstep_api::{Attempt, Context, Counters, Pairs, Stage, TaskId};
+use logstep_io::pulse::{self, Pulse};
 use logstep_io::{thread, time::Instant};
 use logstep_protocol::{
     message::{
@@ -32,10 +33,15 @@ const NICENESS: i32 = 5;
 pub fn start_workers(runtime: &Arc<JobRuntime>) -> Result<()> {
     for _ in 0..runtime.node_state.budget.threads {
         let runtime = runtime.clone();
-        thread::spawn("map", move || Worker::new(&runtime).run())?;
+        thread::spawn("map", move || apart_from_waves(|| Worker::new(&runtime).run()))?;
     }
     let runtime = runtime.clone();
-    Ok(thread::spawn("spill", move || spill_ahead_of_need(&runtime))?)
+    Ok(thread::spawn("spill", move || apart_from_waves(|| spill_ahead_of_need(&runtime)))?)
+}
+
+/// Gives a thread's `work` a pulse, so that its bytes do not pass for the progress of a wave.
+fn apart_from_waves(work: impl FnOnce()) {
+    pulse::during(Some(Pulse::default()), work);
 }
 
 /// Spills map output shortly before its memory is full, so that the mappers need not wait.

@@ -1,4 +1,8 @@
 //! What a node is working on, and for how long. Failures and delays are reported from here.
+//!
+//! Work has stalled once its own clock has stood still. A commit, a save, an errand on the output and a map task's
+//! spill each go by their [`Pulse`]. A node is in one wave at a time, whose steps and reducers share a clock: it moves with
+//! the pairs, and with the bytes of threads that have no pulse. Map tasks are given up only once the whole node is idle.
 
 use std::{
     collections::BTreeMap,
@@ -17,6 +21,7 @@ use logstep_host::{
     messages::{NodeConfig, ToHost},
 };
 use logstep_io::{
+    pulse::Pulse,
     sync::Mutex,
     thread,
     time::{Instant, process_time, sleep, thread_time},
@@ -51,8 +56,12 @@ struct State {
     last_move: Option<Instant>,
     /// When bytes last went to or from storage, for whatever work.
     last_traffic: Option<Instant>,
-    /// When a map task or a save last ended. Its bytes are noted only with the next report.
-    last_other_end: Option<Instant>,
+    /// When the wave's did.
+    last_traffic_of_wave: Option<Instant>,
+    /// When a map task last ended. Its bytes are noted only with the next report.
+    last_map_end: Option<Instant>,
+    /// When a map task's spill last got on.
+    last_spill: Option<Instant>,
     /// When a map task was last seen to compute.
     last_computing: Option<Instant>,
     /// When the processor time of the threads beside the event loop was last read, and what it was.
@@ -80,12 +89,22 @@ struct Entry {
     /// How much of the time since does not count towards the timeout, as while the node was suspended.
     untimed: Duration,
     longest_silence: Duration,
+    /// Map tasks and a wave's work have none.
+    clock: Option<Clock>,
+}
+
+/// When some work last got on, as of the last report.
+struct Clock {
+    pulse: Pulse,
+    beats: u64,
+    moved: Instant,
 }
 
 /// Work that is under way, until this is dropped.
 pub struct Watched {
     monitor: Arc<Monitor>,
     serial: u64,
+    pulse: Option<Pulse>,
     is_known_to_host: bool,
     has_mapped: bool,
 }
@@ -105,7 +124,8 @@ impl Monitor {
         Arc::new(Self { node, host_name, host, timeout, has_moved, state })
     }
 
-    /// Starts to track some of the engine's own work.
+    /// Starts to track some of the engine's own work. A commit, a save and an errand on the output must be done
+    /// [`during`](logstep_io::pulse::during) their [pulse](Watched::pulse).
     pub fn watch(self: &Arc<Self>, work: Work) -> Watched {
         self.start(work, None, false)
     }
@@ -144,14 +164,19 @@ impl Monitor {
         }
     }
 
-    /// Notes that bytes have gone to or from storage. They show that a reducer is at work only if no map
-    /// task, save or errand can have moved them, or those would hide a reducer that has hung.
+    /// Notes that bytes have gone to or from storage, for whatever work.
     pub fn note_traffic(&self) {
+        self.state.lock().last_traffic = Some(Instant::now());
+    }
+
+    /// Notes that a thread without a pulse has moved some. A map task may have started such a thread, so beside
+    /// those they do not show that a reducer is at work.
+    pub fn note_traffic_of_wave(&self) {
         let state = &mut *self.state.lock();
-        state.last_traffic = Some(Instant::now());
-        let has_other_work = state.running.values().any(Entry::is_beside_reducers)
-            || state.last_other_end.is_some_and(|end| end.elapsed() < ROUND);
-        if !has_other_work {
+        state.last_traffic_of_wave = Some(Instant::now());
+        let is_mapping = state.running.values().any(|it| it.attempt.work.is_map())
+            || state.last_map_end.is_some_and(|end| end.elapsed() < ROUND);
+        if !is_mapping {
             state.end_silence();
         }
     }
@@ -221,6 +246,7 @@ impl Monitor {
         if state.has_been_away() {
             state.last_move = Some(Instant::now());
         }
+        state.read_pulses();
         state.last_report = Some(Instant::now());
         let reducers =
             state.running.values().filter(|it| matches!(it.attempt.work, Work::Reduce(_)));
@@ -299,9 +325,11 @@ impl Monitor {
         }
         state.next_serial += 1;
         let (since, (has_timed_out, untimed, longest_silence)) = (Instant::now(), <_>::default());
-        let entry = Entry { attempt, since, cx, has_timed_out, untimed, longest_silence };
+        let clock = Clock::of(&attempt.work);
+        let pulse = clock.as_ref().map(|it| it.pulse.clone());
+        let entry = Entry { attempt, since, cx, has_timed_out, untimed, longest_silence, clock };
         state.running.insert(serial, entry);
-        Watched { monitor: self.clone(), serial, is_known_to_host, has_mapped: false }
+        Watched { monitor: self.clone(), serial, pulse, is_known_to_host, has_mapped: false }
     }
 
     fn delays(&self, state: &State, me: Rank) -> Delays {
@@ -373,10 +401,22 @@ impl Entry {
         let is_cancelled = self.cx.as_ref().is_some_and(Context::is_cancelled);
         matches!(self.attempt.work, Work::Reduce(_)) && is_cancelled && !self.has_timed_out
     }
+}
 
-    /// Whether it goes on while reducers run, and moves bytes of its own.
-    fn is_beside_reducers(&self) -> bool {
-        matches!(self.attempt.work, Work::Map(_) | Work::Save | Work::Assemble)
+impl Clock {
+    /// That of some `work` that the calling thread starts to watch.
+    fn of(work: &Work) -> Option<Self> {
+        let pulse = match work {
+            Work::Commit | Work::Save | Work::Assemble => Pulse::default(),
+            // It is a part of whatever has needed the room.
+            Work::Spill => Pulse::current()?,
+            _ => return None,
+        };
+        Some(Self { beats: pulse.beats(), pulse, moved: Instant::now() })
+    }
+
+    fn has_beaten(&mut self) -> bool {
+        mem::replace(&mut self.beats, self.pulse.beats()) != self.beats
     }
 }
 
@@ -387,11 +427,32 @@ impl State {
     }
 
     fn silence_of(&self, entry: &Entry) -> Duration {
-        let traffic = self.last_traffic.filter(|_| !matches!(entry.attempt.work, Work::Reduce(_)));
-        let send = self.last_send.filter(|_| entry.attempt.work == Work::Send);
-        let computing = self.last_computing.filter(|_| entry.attempt.work.is_map());
-        let moved = self.last_move.max(traffic).max(send).max(computing);
+        // A step may be waiting for the room that a map task's spill makes.
+        let before_reducing = self.last_traffic_of_wave.max(self.last_spill);
+        let moved = match (&entry.clock, &entry.attempt.work) {
+            (Some(clock), _) => return clock.moved.elapsed(),
+            (None, Work::Map(_)) => self.last_traffic.max(self.last_computing),
+            (None, Work::Reduce(_)) => None,
+            (None, Work::Store) => self.last_traffic_of_wave,
+            (None, Work::Send) => before_reducing.max(self.last_send),
+            (None, _) => before_reducing,
+        };
+        let moved = moved.max(self.last_move);
         moved.map_or(entry.since, |moved| moved.max(entry.since)).elapsed()
+    }
+
+    fn read_pulses(&mut self) {
+        let has_been_away = self.has_been_away();
+        for Entry { attempt, clock, .. } in self.running.values_mut() {
+            if let Some(clock) = clock
+                && (clock.has_beaten() || has_been_away)
+            {
+                clock.moved = Instant::now();
+                if attempt.work == Work::Spill {
+                    self.last_spill = Some(clock.moved);
+                }
+            }
+        }
     }
 
     /// Whether a task has said so, or the threads beside the calling event loop have used a fiftieth
@@ -417,8 +478,8 @@ impl State {
     }
 
     fn handle_end(&mut self, entry: &Entry) {
-        if entry.is_beside_reducers() {
-            self.last_other_end = Some(Instant::now());
+        if entry.attempt.work.is_map() {
+            self.last_map_end = Some(Instant::now());
         }
         let silences = match entry.attempt.work {
             Work::Save => &mut self.save_silences,
@@ -438,6 +499,11 @@ impl State {
 }
 
 impl Watched {
+    /// What moves its clock, if it has one of its own.
+    pub fn pulse(&self) -> Option<Pulse> {
+        self.pulse.clone()
+    }
+
     /// Blocks until the host is sure to hear that the work has begun.
     pub fn wait_for_host(&self) {
         self.monitor.host.flush();
@@ -505,7 +571,8 @@ impl Watched {
 impl Drop for Watched {
     fn drop(&mut self) {
         let mut state = self.monitor.state.lock();
-        match state.running.get(&self.serial).filter(|it| it.attempt.work.is_step()) {
+        let is_of_wave = |it: &&Entry| it.attempt.work.is_step() && it.clock.is_none();
+        match state.running.get(&self.serial).filter(is_of_wave) {
             Some(Entry { cx: Some(cx), .. }) if !cx.is_cancelled() => state.end_silence(),
             // No reducer has come back by itself. One may just have been given up for its silence.
             Some(_) => state.last_move = Some(Instant::now()),
@@ -524,6 +591,7 @@ impl Drop for Watched {
 mod tests {
     use logstep_api::NodeContext;
     use logstep_collective::view::HostId;
+    use logstep_io::pulse;
     use logstep_net::Secret;
 
     use super::*;
@@ -542,14 +610,50 @@ mod tests {
         Monitor::new(&config, HostLine::tapped().0, None)
     }
 
+    /// Whether the clock of some `work` moves while the node does something `meanwhile`.
+    fn is_moved(work: &Work, meanwhile: impl Fn(&Arc<Monitor>, &Watched)) -> bool {
+        let monitor = monitor();
+        let watched = monitor.watch(work.clone());
+        thread::sleep(SHORTEST_TICK);
+        let before = Instant::now();
+        meanwhile(&monitor, &watched);
+        monitor.report(Rank(0));
+        let state = monitor.state.lock();
+        let silence = state.silence_of(&state.running[&watched.serial]);
+        silence <= before.elapsed()
+    }
+
     #[test]
-    fn the_bytes_of_a_save_that_has_just_ended_are_not_a_reducers() {
+    fn only_its_own_progress_moves_the_clock_of_some_work() {
+        let beside_the_wave = [Work::Commit, Work::Save, Work::Assemble];
+        let of_others = |monitor: &Arc<Monitor>, _: &Watched| {
+            for other in &beside_the_wave {
+                let other = monitor.watch(other.clone());
+                pulse::during(other.pulse(), pulse::beat);
+            }
+            monitor.note_traffic();
+        };
+        let of_wave = |monitor: &Arc<Monitor>, _: &Watched| {
+            monitor.note_progress();
+            monitor.note_traffic_of_wave();
+        };
+        for work in &beside_the_wave {
+            assert!(!is_moved(work, of_others) && !is_moved(work, of_wave), "{work}");
+            assert!(is_moved(work, |_, own| _ = pulse::during(own.pulse(), pulse::beat)));
+        }
+        for work in [Work::Plan, Work::Send, Work::Store, Work::Reduce(KeyRange::ALL)] {
+            assert!(!is_moved(&work, of_others) && is_moved(&work, of_wave), "{work}");
+        }
+    }
+
+    #[test]
+    fn the_bytes_of_a_task_that_has_just_ended_are_not_a_reducers() {
         let monitor = monitor();
         let _reducer = monitor.watch(Work::Reduce(KeyRange::ALL));
         thread::sleep(SHORTEST_TICK);
         let before = Instant::now();
-        drop(monitor.watch(Work::Save));
-        monitor.note_traffic();
+        drop(monitor.watch(Work::Map(0.into())));
+        monitor.note_traffic_of_wave();
         let was_held_up = before.elapsed() >= ROUND;
         assert!(was_held_up || monitor.report(Rank(0)).delays.harmless_silence.is_zero());
     }

@@ -99,6 +99,9 @@ impl NodeState {
         if read + written > 0 {
             self.monitor.note_traffic();
         }
+        if self.files.traffic.is_without_pulse.swap(false, Relaxed) {
+            self.monitor.note_traffic_of_wave();
+        }
         let [scratch_read, scratch_written] = logstep_api::ScratchTraffic::take();
         usage.storage_read_bytes += by_job + scratch_read + read;
         usage.peak_command_memory_bytes = job.map_or(0, NodeContext::peak_command_bytes);

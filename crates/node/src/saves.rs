@@ -13,7 +13,7 @@ use logstep_protocol::message::{
 use logstep_state::errors::origin_of;
 use tokio::sync::oneshot::{self, Receiver};
 
-use super::{blocking::blocking, epoch::Site, local_runs, standing::Standing};
+use super::{blocking::start_blocking, epoch::Site, local_runs, standing::Standing};
 
 #[derive(Default)]
 pub struct Saves {
@@ -38,7 +38,7 @@ impl Saves {
         let (done, outcome) = oneshot::channel();
         self.latest = Some(Save::new(id, outcome));
         let watched = node_state.monitor.watch(Work::Save);
-        drop(blocking(move || {
+        start_blocking(watched.pulse(), move || {
             // A node without the plan has run no task.
             let saved = runtime.get().map(|runtime| {
                 let saved_runs =
@@ -58,7 +58,7 @@ impl Saves {
             };
             let _ = done.send(SaveAnswers { id, nodes: 1, has_more, saved });
             node_state.uplink.news.notify_one();
-        }));
+        });
     }
 
     /// Has it answer once more. A node that the save's order has never reached writes nothing for it.

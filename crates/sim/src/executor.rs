@@ -19,6 +19,7 @@ use std::{
 };
 
 use corosensei::{Coroutine, CoroutineResult, Yielder, stack::DefaultStack};
+use logstep_io::pulse::Pulse;
 
 use crate::{chance, trace};
 
@@ -79,6 +80,7 @@ enum Life {
 struct Strand {
     pid: Pid,
     role: Role,
+    pulse: Option<Pulse>,
     /// Missing while it runs, and once it has ended.
     body: Option<Body>,
     waker: Waker,
@@ -115,6 +117,13 @@ pub fn role() -> Option<Role> {
 /// Changes the running thread's role.
 pub fn change_role<T>(change: impl FnOnce(&mut Role) -> T) -> T {
     with(|executor| change(&mut executor.running().role))
+}
+
+/// Lets `visit` see or change the running thread's pulse. The simulator's own code has none.
+pub fn with_pulse(visit: &mut dyn FnMut(&mut Option<Pulse>)) {
+    if role().is_some() {
+        with(|executor| visit(&mut executor.running().pulse));
+    }
 }
 
 /// Makes room for a process, which has no thread yet.
@@ -166,7 +175,15 @@ pub fn spawn_thread(pid: Pid, role: Role, routine: impl FnOnce() + 'static) {
         let id = executor.strands.len();
         let (waker, yielder) = (Arc::new(StrandWaker(id)).into(), ptr::null());
         let body = Some(thread);
-        executor.strands.push(Strand { pid, role, body, waker, is_queued: true, yielder });
+        executor.strands.push(Strand {
+            pid,
+            role,
+            pulse: None,
+            body,
+            waker,
+            is_queued: true,
+            yielder,
+        });
         executor.ready.push(id);
     });
 }

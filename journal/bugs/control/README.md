@@ -104,3 +104,4 @@
 - [One host that spoiled its writes failed the job everywhere](one-host-spoils-writes-fails-all.md)
 - [A call that NFS repeats failed the job on every host](repeated-call-fails-all-hosts.md)
 - [A short outage, a passing ENOSPC or five kills at a commit failed every host](short-outage-fails-all-hosts.md)
+- [One hung call stopped all saves, all deliveries, or most tasks](hung-call-hidden-by-other-work.md)

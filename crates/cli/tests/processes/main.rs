@@ -45,6 +45,7 @@ mod gvcf_input;
 mod half_files;
 mod harness;
 mod hidden_folder;
+mod hung_calls;
 mod kept_alignments;
 mod kept_folders;
 mod known_issues;

@@ -370,6 +370,8 @@ impl Threads for Model {
         false
     }
 
+    fn with_pulse(&self, _: &mut dyn FnMut(&mut Option<logstep_io::pulse::Pulse>)) {}
+
     fn lower_priority(&self, _: i32) {}
 
     fn run_event_loop(&self, _: Pin<&mut dyn Future<Output = ()>>) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use crate::{
-    machine,
+    machine, pulse,
     traits::{Advice, Filler, Mapping, Metadata, OpenFile, OpenFlags, Place},
 };
 
@@ -36,7 +36,7 @@ impl DirectFile {
         let first = room.as_ptr().align_offset(SECTOR);
         let (sectors, mut filled) = (&mut room[first..][..needed.next_multiple_of(SECTOR)], 0);
         while filled < needed {
-            match self.0.read(&mut sectors[filled..], Some(start + filled as u64)) {
+            match beating(&*self.0).read(&mut sectors[filled..], Some(start + filled as u64)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
                 // Only the file's last sector is partial.
@@ -78,12 +78,12 @@ impl File {
 
     /// See [`FileSystem::create_in_memory`](crate::traits::FileSystem::create_in_memory).
     pub fn create_in_memory(bytes: u64) -> io::Result<(Self, PathBuf)> {
-        machine::current().files.create_in_memory(bytes).map(|(file, path)| (Self(file), path))
+        machine::files().create_in_memory(bytes).map(|(file, path)| (Self(file), path))
     }
 
     /// See [`FileSystem::create_local_dir`](crate::traits::FileSystem::create_local_dir).
     pub fn create_local_dir(label: &str) -> io::Result<(Self, PathBuf)> {
-        machine::current().files.create_local_dir(label).map(|(file, path)| (Self(file), path))
+        machine::files().create_local_dir(label).map(|(file, path)| (Self(file), path))
     }
 
     /// Options with nothing set.
@@ -93,7 +93,7 @@ impl File {
 
     /// Reads at an offset, and says how many bytes there were.
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        self.0.read(buffer, Some(offset))
+        beating(&*self.0).read(buffer, Some(offset))
     }
 
     /// Fills a buffer from an offset, or fails with [`io::ErrorKind::UnexpectedEof`].
@@ -108,7 +108,7 @@ impl File {
 
     /// Makes a file's bytes durable, or the names in a folder.
     pub fn sync_all(&self) -> io::Result<()> {
-        self.0.sync()
+        beating(&*self.0).sync()
     }
 
     /// Describes the file.
@@ -218,7 +218,7 @@ impl OpenOptions {
 
     /// Opens a file.
     pub fn open(self, path: impl AsRef<Path>) -> io::Result<File> {
-        machine::current().files.open(path.as_ref(), self.0).map(File)
+        machine::files().open(path.as_ref(), self.0).map(File)
     }
 }
 
@@ -230,13 +230,13 @@ impl From<std::fs::File> for File {
 
 impl Read for File {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer, None)
+        beating(&*self.0).read(buffer, None)
     }
 }
 
 impl Write for &File {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes, None)
+        beating(&*self.0).write(bytes, None)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -254,6 +254,12 @@ impl Write for File {
     }
 }
 
+/// A `file`, for a call that moves its bytes.
+fn beating(file: &dyn OpenFile) -> &dyn OpenFile {
+    pulse::beat();
+    file
+}
+
 /// A file with a position of its own.
 struct At<'a>(&'a File, u64);
 
@@ -265,7 +271,7 @@ impl Read for At<'_> {
 
 impl Write for At<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.0.write(bytes, Some(self.1)).inspect(|&bytes| self.1 += bytes as u64)
+        beating(&*self.0.0).write(bytes, Some(self.1)).inspect(|&bytes| self.1 += bytes as u64)
     }
 
     fn flush(&mut self) -> io::Result<()> {

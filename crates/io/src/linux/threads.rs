@@ -1,7 +1,7 @@
 //! The kernel's threads, and a tokio runtime for each event loop.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     io, panic,
     pin::Pin,
     sync::{Arc, Mutex, Once},
@@ -10,11 +10,15 @@ use std::{
 };
 
 use super::Linux;
-use crate::traits::{Processes, Routine, Threads};
+use crate::{
+    pulse::Pulse,
+    traits::{Processes, Routine, Threads},
+};
 
 thread_local! {
     /// False on threads that a job has started for itself.
     static PANIC_ABORTS: Cell<bool> = const { Cell::new(false) };
+    static PULSE: RefCell<Option<Pulse>> = const { RefCell::new(None) };
 }
 
 impl Threads for Linux {
@@ -70,6 +74,11 @@ impl Threads for Linux {
             }));
         });
         PANIC_ABORTS.replace(aborts)
+    }
+
+    fn with_pulse(&self, visit: &mut dyn FnMut(&mut Option<Pulse>)) {
+        // A thread that is ending may still close files.
+        _ = PULSE.try_with(|pulse| visit(&mut pulse.borrow_mut()));
     }
 
     fn lower_priority(&self, niceness: i32) {

@@ -2,6 +2,8 @@
 
 use std::{io, pin::Pin};
 
+use crate::pulse::Pulse;
+
 /// The whole life of a thread.
 pub type Routine<'a> = Box<dyn FnOnce() + Send + 'a>;
 
@@ -19,6 +21,9 @@ pub trait Threads: Sync {
 
     /// Sets whether a panic on the calling thread aborts the process, and says whether it did.
     fn abort_on_panic(&self, aborts: bool) -> bool;
+
+    /// Lets `visit` see or change the calling thread's pulse. A new thread has none.
+    fn with_pulse(&self, visit: &mut dyn FnMut(&mut Option<Pulse>));
 
     /// Lets the calling thread give way to the process's others. It is only advice.
     fn lower_priority(&self, niceness: i32);

@@ -22,6 +22,7 @@ use logstep_inputs::{
     },
     shared, used,
 };
+use logstep_io::pulse;
 use logstep_io::time::Instant;
 use logstep_output::{self as output, FirstPass, Round, Staged, Staging, delivery::Batch};
 use logstep_protocol::{
@@ -387,7 +388,7 @@ impl Committer {
     fn stage(&mut self, write_id: WriteId, groups: Option<RangeSet>) -> Result<Outcome, Stop> {
         let (runtime, view) = (&self.runtime, &self.writer.opening.view);
         let node_state = &runtime.node_state;
-        let tick = || node_state.monitor.note_progress();
+        let tick = || _ = pulse::beat();
         used::check_agreement(
             &node_state.spec,
             &node_state.files.anchor,
@@ -466,7 +467,7 @@ fn while_leading(
 ) -> impl Fn(u64) -> io::Result<()> + Sync {
     let epoch = writer.opening.view.epoch;
     move |_| {
-        node_state.monitor.note_progress();
+        pulse::beat();
         match node_state.files.epoch() > epoch {
             true => Err(io::Error::other("a later epoch has begun")),
             false => Ok(()),

@@ -2,7 +2,7 @@
 
 use anyhow::{Error, Result};
 use logstep_host::messages::ToHost;
-use logstep_io::{fs, thread};
+use logstep_io::{fs, pulse, thread};
 use logstep_state::errors::{lacks_room, may_be_an_outage};
 use logstep_store::{log::LogError, storage::is_trouble};
 use logstep_timing::{Outages, POLL};
@@ -47,7 +47,7 @@ impl EpochWriter {
             thread::sleep(POLL.limit);
         }
         // A call that fails has not stalled.
-        node_state.monitor.note_traffic();
+        pulse::beat();
         is_leading()
     }
 

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use logstep_io::pulse::Pulse;
 use logstep_io::traits::{Clock, Routine, Threads};
 
 use super::{
@@ -58,6 +59,10 @@ impl Threads for Coroutines {
 
     fn abort_on_panic(&self, aborts: bool) -> bool {
         executor::change_role(|role| mem::replace(&mut role.aborts_on_panic, aborts))
+    }
+
+    fn with_pulse(&self, visit: &mut dyn FnMut(&mut Option<Pulse>)) {
+        executor::with_pulse(visit);
     }
 
     fn lower_priority(&self, _niceness: i32) {}

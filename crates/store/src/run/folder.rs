@@ -501,7 +501,7 @@ impl Appender {
     /// Writes `bytes` in one piece, and says where.
     pub fn append(&self, bytes: &[u8]) -> Result<u64, Error> {
         let offset = self.medium.append(bytes).map_err(self.folder.failed("write", &self.name))?;
-        self.folder.traffic.written.fetch_add(bytes.len() as u64, Relaxed);
+        self.folder.traffic.add(&self.folder.traffic.written, bytes.len());
         Ok(offset)
     }
 
@@ -510,7 +510,7 @@ impl Appender {
         let file = self.medium.file().ok_or(io::ErrorKind::Unsupported.into());
         file.and_then(|file| file.write_all_at(bytes, offset))
             .map_err(self.folder.failed("write", &self.name))?;
-        self.folder.traffic.written.fetch_add(bytes.len() as u64, Relaxed);
+        self.folder.traffic.add(&self.folder.traffic.written, bytes.len());
         Ok(())
     }
 
@@ -621,7 +621,7 @@ impl Reader {
 
     /// Reads bytes that the caller will check.
     pub fn fill(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
-        self.folder.traffic.read.fetch_add(bytes.len() as u64, Relaxed);
+        self.folder.traffic.add(&self.folder.traffic.read, bytes.len());
         let (count, mut pauses) = (bytes.len() as u64, UNSEEN.pauses().peekable());
         let flaw = loop {
             let read = || match self.direct.get() {

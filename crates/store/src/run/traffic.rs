@@ -2,11 +2,11 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
-use logstep_io::{sync::Mutex, time::Instant};
+use logstep_io::{pulse, sync::Mutex, time::Instant};
 
 /// Bytes to and from storage, and the reads that are under way.
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub struct Traffic {
     pub read: AtomicU64,
     /// Bytes written.
     pub written: AtomicU64,
+    /// Whether a thread without a [`pulse`] has moved any.
+    pub is_without_pulse: AtomicBool,
     /// When each began, and its file's name. They are numbered in that order.
     reads: Mutex<BTreeMap<u64, (Instant, String)>>,
     next_read: AtomicU64,
@@ -25,6 +27,14 @@ impl Traffic {
     pub fn awaited_file(&self, within: Duration) -> Option<String> {
         let reads = self.reads.lock();
         reads.values().find(|(began, _)| began.elapsed() <= within).map(|(_, name)| name.clone())
+    }
+
+    /// Adds some `bytes` to one of its own counts.
+    pub(super) fn add(&self, count: &AtomicU64, bytes: usize) {
+        count.fetch_add(bytes as u64, Relaxed);
+        if !pulse::beat() {
+            self.is_without_pulse.store(true, Relaxed);
+        }
     }
 
     /// Makes a `call` that opens or reads the file of this `name`.

@@ -6,7 +6,7 @@
 // or the number of an error. After a `+`, the call is carried out all the same.
 // No call counts while there is a file `calls-mended`.
 // Reads of fewer than $FAULT_LEAST_READ bytes, if that is set, are left alone. Those of a file whose path
-// matches $FAULT_LOCKED never return.
+// matches $FAULT_LOCKED never return. Those that match $FAULT_SLOW take 0.3 s while there is a file `hold`.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -32,6 +32,8 @@ enum { REPEAT = -1, SPOIL = -2 };
 static int fault(const char *call, const char *path) {
     const char *locked = getenv("FAULT_LOCKED");
     while (locked && path && !strcmp(call, "pread64") && !fnmatch(locked, path, 0)) pause();
+    const char *slow = getenv("FAULT_SLOW");
+    if (slow && path && !strcmp(call, "pread64") && !fnmatch(slow, path, 0) && access("hold", F_OK) == 0) usleep(300000);
     if (!path || fnmatch(getenv("FAULT_CALL"), call, FNM_EXTMATCH) ||
         fnmatch(getenv("FAULT_PATH"), path, FNM_EXTMATCH) || !is_logstep())
         return 0;

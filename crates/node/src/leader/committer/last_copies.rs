@@ -3,6 +3,7 @@
 use anyhow::Result;
 use logstep_api::{Stage, parallel};
 use logstep_inputs::listing::changes::first_gone;
+use logstep_io::pulse;
 use logstep_output::{discarded, replaced::Tag};
 use logstep_protocol::saved::entry::Loss;
 use logstep_state::warn;
@@ -27,7 +28,7 @@ impl Committer {
         let listings =
             Vec::from_iter(ledger.listings().filter(|it| tasks.meets(&it.task_range().into())));
         let gone = parallel::map(&listings, |listing| {
-            self.runtime.node_state.monitor.note_progress();
+            pulse::beat();
             first_gone(&*spec.job, listing, &spec.state)
         });
         for (listing, gone) in listings.iter().zip(gone) {

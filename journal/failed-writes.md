@@ -25,7 +25,19 @@ The error reaches the engine as one of its own storage, so a full shared disk is
 
 ## What it costs
 
-Each such write takes two stops, so the cost goes by the number of writes, and not by their bytes.
+Each such write takes two stops, so the cost goes by the number of writes, and not by their bytes. That came to about 30 µs each.
+These are the seconds that a mapper's command took on 200 MB of lines, in three runs of each build. They had three cores of a machine whose load was twice its 32.
+
+| Command | Before | After |
+| --- | --- | --- |
+| `awk 1 lines \| wc -l`, which writes no file | 0.58 to 0.62 | 0.63 to 0.70 |
+| `gzip -1 <lines >FILE` | 1.94 to 1.95 | 1.85 to 2.05 |
+| `cat lines \| cat >FILE` | 0.20 to 0.32 | 0.26 to 0.37 |
+| `awk 1 lines >FILE`, in writes of 4 KiB | 0.45 to 0.59 | 1.79 to 2.21 |
+| `sort -S 20M lines \| wc -l`, which spills in such writes | 2.65 to 2.71 | 5.47 to 5.91 |
+| 50,000 times `echo >FILE`, on one descriptor | 0.27 to 0.30 | 1.78 to 1.95 |
+
+So a program that does little but write through stdio's buffer is held to about 100 MB a second. `| cat >FILE` spares it that. seccomp cannot see a call's result, so no filter could stop only the writes that fail.
 
 ## What it does not see
 

@@ -16,3 +16,9 @@
 - [One sick host fails the samples of `--each`](one-sick-host-fails-each.md)
 - [Two Python steps see different listings of `/tmp`](python-steps-mix-listings-of-tmp.md)
 - [`undo` cannot bring back an unfinished Python step](undo-misses-an-unfinished-python-step.md)
+- [A lost host costs a whole wave, and two cost a save of the whole map](losses-cost-more-than-their-share.md)
+- [Some errors of storage end a job at once, and one never does](errors-that-are-not-outlasted.md)
+- [A drain fails the job, and a lost address ends a host](hosts-that-leave-or-lose-their-address.md)
+- [One repeat stalls a large cohort, and files and threads pass their limits](costs-that-outgrow-the-job.md)
+- [Three needless failures in workflows with `--each` or Snakemake](workflows-around-each.md)
+- [One hung write stops the heartbeat](hung-write-stops-the-heartbeat.md)

@@ -18,10 +18,12 @@ class Dtype(NamedTuple):
     label: Any
     # Of the values, in a categorical column too.
     values: Any
-    # The missing values that a column of objects has: "None", "nan", "<NA>" or "NaT".
+    # The missing values among objects or categories: "None", "nan", "<NA>" or "NaT".
     gaps: tuple[str, ...] = ()
     # None unless it is categorical.
     is_ordered: bool | None = None
+    # Objects from tables of unlike types are a struct, which has a field for each of these.
+    mixed: tuple[Dtype, ...] = ()
 
 
 def to_arrow(label: Any, series: Any) -> tuple[Any, Dtype, Any]:
@@ -32,7 +34,8 @@ def to_arrow(label: Any, series: Any) -> tuple[Any, Dtype, Any]:
     known = series.cat.categories
     categories, codes = _values_of(label, known)[0], series.cat.codes.to_numpy()
     values = categories.take(package("pyarrow").array(codes, mask=codes < 0))
-    return values, Dtype(label, known.dtype, ("nan",), bool(series.cat.ordered)), categories
+    gaps = ("nan",) if values.null_count else ()
+    return values, Dtype(label, known.dtype, gaps, bool(series.cat.ordered)), categories
 
 
 def common_dtype(dtypes: Sequence[Dtype], kind: Any) -> Dtype:
@@ -77,10 +80,23 @@ def from_arrow(column: Any, dtype: Dtype) -> Any:
         return pandas.Series(kind.__from_arrow__(column))
     if kind.name != "object":
         return pandas.Series(column.to_numpy(), dtype=kind)
-    values = column.to_pandas(integer_object_nulls=True).to_numpy(object, copy=True)
+    if dtype.mixed:
+        values = numpy.empty(len(column), object)
+        for part, own in zip(column.flatten(), dtype.mixed):
+            values[part.is_valid().to_numpy()] = from_arrow(part.drop_null(), own).to_numpy(object)
+    else:
+        values = column.to_pandas(integer_object_nulls=True).to_numpy(object, copy=True)
     marks = {"nan": numpy.nan, "<NA>": pandas.NA, "NaT": pandas.NaT}
     values[column.is_null().to_numpy()] = marks.get(dtype.gaps[0]) if len(dtype.gaps) == 1 else None
     return pandas.Series(values, dtype=object)
+
+
+def as_mixed(column: Any, kind: Any) -> Any:
+    """Its values in their own field of such a struct."""
+    arrow, values = package("pyarrow"), column.combine_chunks()
+    parts = [values if it.type == values.type else arrow.nulls(len(values), it.type) for it in kind]
+    mixed = arrow.StructArray.from_arrays(parts, fields=list(kind), mask=values.is_null())
+    return arrow.chunked_array([mixed])
 
 
 def categorical(column: Any, dtype: Dtype, categories: Any) -> Any:

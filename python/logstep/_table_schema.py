@@ -87,14 +87,14 @@ class Heard:
 
 
 class Schema:
-    """Of tables with these layouts, each with the words for the task that has made it.
+    """Of tables with these layouts, each with the words for its task, and with the keys `by`.
 
     Attributes:
         layout: That of any of them, once it conforms.
     """
 
-    def __init__(self, layouts: Sequence[tuple[object, Layout]]) -> None:
-        self._layouts, first = layouts, layouts[0][1]
+    def __init__(self, layouts: Sequence[tuple[object, Layout]], by: Sequence[str]) -> None:
+        self._layouts, self._by, first = layouts, by, layouts[0][1]
         self._check_names()
         # For each column, the tables that have it.
         self._given: dict[str, list[tuple[object, Layout, Column]]] = {}
@@ -139,6 +139,8 @@ class Schema:
                 f"a task has given the column {column.name!r} another type when it was run again: "
                 "give that column one type in `map`, and pass overwrite=True"
             )
+        if self.layout.kind == Kind.PANDAS and column.own.mixed:
+            return _table_pandas.as_mixed(values, column.type)
         try:
             return _table_types.converted(values, column.type)
         except ValueError as error:
@@ -167,6 +169,8 @@ class Schema:
             source, _, column = next(typed, everyone[0])
             given = [(source, column)]
         unite = {Kind.NUMPY: _of_numpy, Kind.PANDAS: _of_pandas}.get(kind, _of_arrow)
+        if kind == Kind.PANDAS and name not in self._by:
+            unite = _of_pandas_or_objects
         columns = [it for _, it in given]
         try:
             column = unite(columns)
@@ -179,7 +183,8 @@ class Schema:
         gaps = [it.own for _, layout, it in everyone if layout.has_rows and not it.has_values]
         gaps += [None] * any(name not in it.names() for it in with_rows)
         if kind == Kind.PANDAS:
-            return _with_room_for_gaps(column, columns, gaps)
+            gaps += [None] * any(it.categories is not None and it.own.gaps for it in columns)
+            return _with_room_for_gaps(column, gaps)
         return column._replace(own=column.own.with_nullable(True)) if gaps else column
 
     def _heading(self, columns: list[Column]) -> Any:
@@ -259,25 +264,38 @@ def _of_pandas(columns: Sequence[Column]) -> Column:
     return Column(first.name, kind, first.has_values, own)
 
 
-def _with_room_for_gaps(
-    column: Column, given: Sequence[Column], gaps: Sequence[_table_pandas.Dtype | None]
-) -> Column:
-    """`gaps` are the same column where it has no values, or None where it is absent."""
+def _of_pandas_or_objects(columns: Sequence[Column]) -> Column:
+    """As in `concat`, numbers from one table and text from another become objects."""
+    try:
+        return _of_pandas(columns)
+    except Unlike:
+        kinds = dict.fromkeys(it.type for it in columns)
+        parts = [_of_pandas([it for it in columns if it.type == kind]) for kind in kinds]
+    if len({it.own.label for it in parts}) > 1:
+        raise Unlike
+    marks = tuple(sorted({mark for it in parts for mark in it.own.gaps}))
+    dtypes, objects = tuple(it.own for it in parts), package("numpy").dtype(object)
+    kind = package("pyarrow").struct([(str(place), it.type) for place, it in enumerate(parts)])
+    own = _table_pandas.Dtype(dtypes[0].label, objects, marks or ("nan",), mixed=dtypes)
+    return Column(parts[0].name, kind, True, own)
+
+
+def _with_room_for_gaps(column: Column, gaps: Sequence[_table_pandas.Dtype | None]) -> Column:
+    """`gaps` are the same column where it has no values, or None for any other NaN."""
     if column.categories is not None:
         return column
     numpy, own = package("numpy"), column.own
     marks = {mark for it in gaps for mark in (it.gaps if it and it.gaps else ["nan"])}
     own = own._replace(gaps=tuple(sorted({*own.gaps, *marks})))
-    may_lack = gaps or any(it.categories is not None for it in given)
-    if may_lack and is_a(own.values, "pandas.IntervalDtype") and own.values.subtype.kind in "iu":
+    if gaps and is_a(own.values, "pandas.IntervalDtype") and own.values.subtype.kind in "iu":
         ends = package("pyarrow").struct(dict.fromkeys(["left", "right"], "float64"))
         intervals = package("pandas").IntervalDtype(float, own.values.closed)
         return column._replace(type=ends, own=own._replace(values=intervals))
-    if not (may_lack and isinstance(own.values, numpy.dtype) and own.values.kind in "biu"):
+    if not (gaps and isinstance(own.values, numpy.dtype) and own.values.kind in "biu"):
         return column._replace(own=own)
     if own.values.kind == "b":
         return column._replace(own=own._replace(values=numpy.dtype(object)))
-    if gaps and all(it is None or it.values.name.startswith("float") for it in gaps):
+    if all(it is None or it.values.name.startswith("float") for it in gaps):
         floats = own._replace(values=numpy.dtype(float))
         return column._replace(type=package("pyarrow").float64(), own=floats)
     return column._replace(own=own._replace(values=_table_pandas.nullable(own.values)))

@@ -204,9 +204,8 @@ class TableStep(Step):
         news = tuple(received.news)
         if received.earlier or news not in self._schemas:
             told = [(_Source(self, it.task, it.item), self._notes.read(it.note)) for it in news]
-            self._schemas[news] = Schema(
-                [*(("a saved task", it) for it in received.earlier), *told]
-            )
+            saved = [("a saved task", it) for it in received.earlier]
+            self._schemas[news] = Schema([*saved, *told], self._by)
         return self._schemas[news]
 
     def _value_of(self, number: int, tables: list[Any]) -> tuple[Any, bytes]:
@@ -340,7 +339,7 @@ class _Sampling(Step):
 
 def _joined(tables: list[tuple[object, Table]]) -> Table:
     """Each comes with its source."""
-    schema = Schema([(source, it.layout) for source, it in tables])
+    schema = Schema([(source, it.layout) for source, it in tables], tables[0][1].names())
     return Table.joined(schema, [it.rows for _, it in tables])
 
 

@@ -287,7 +287,13 @@ def _without_views(rows: Any) -> Any:
     """A slice of such a column would carry all its strings."""
     arrow = package("pyarrow")
     plain = {"string_view": arrow.large_string(), "binary_view": arrow.large_binary()}
-    fields = [it.with_type(plain.get(str(it.type), it.type)) for it in rows.schema]
+
+    def without(kind: Any) -> Any:
+        if arrow.types.is_dictionary(kind):
+            return arrow.dictionary(kind.index_type, without(kind.value_type), kind.ordered)
+        return plain.get(str(kind), kind)
+
+    fields = [it.with_type(without(it.type)) for it in rows.schema]
     schema = arrow.schema(fields, rows.schema.metadata)
     return rows if schema == rows.schema else rows.cast(schema)
 

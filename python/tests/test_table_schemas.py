@@ -304,7 +304,7 @@ def test_drawn_tables_are_written_as_one(library):
         ("polars", (["a"], pl.Enum(["a"])), (["b"], pl.Enum(["b"]))),
         ("polars", (["a"], pl.Enum(["a", "b"])), (["b"], pl.Enum(["b", "a"]))),
         ("polars", ([["a"]], pl.List(pl.Enum(["a"]))), ([["b"]], pl.List(pl.Enum(["b"])))),
-        ("pandas", ([Decimal("12345678901234567.89")], object), ([0.5], float)),
+        ("pandas", ([2**53 + 1], "int64"), ([0.5], float)),
         ("pandas", (TOKYO, None), ([it.tz_convert("UTC") for it in TOKYO], None)),
         ("pandas", ([pd.Period("2020-02")], "period[M]"), ([601], "int64")),
         ("numpy", (["9999-12-31"], "M8[D]"), (MOMENTS, "M8[ns]")),
@@ -354,6 +354,16 @@ def test_a_join_of_keys_that_would_not_meet_is_refused(one, other, is_ordered):
     inputs = {"left": [pa.table({"k": one})], "right": [pa.table({"k": other})]}
     said = refusal_of(inputs, lambda *_: 0, ordered=is_ordered)
     assert "(in 'left')" in said and "(in 'right')" in said
+
+
+@pytest.mark.parametrize("is_ordered", [False, True])
+def test_numbers_in_one_table_and_text_in_another_are_objects_as_in_pandas_but_no_keys(is_ordered):
+    columns = [[2**60 + 1, 2], ["X", math.nan], [0.5, math.nan], [Decimal("0.1")] * 2, math.nan]
+    frames = [pd.DataFrame({"k": [0, 0], "x": it}) for it in columns]
+    [found] = buckets_of(frames, ordered=is_ordered, buckets=1, reduce=lambda it: it)
+    expected = pd.concat([it.astype({"x": object}) for it in frames], ignore_index=True)
+    assert list(map(repr, found.x)) == list(map(repr, expected.x))
+    assert "the column 'x' is of" in refusal_of(frames, by="x", ordered=is_ordered)
 
 
 def test_a_key_without_values_has_no_say_in_a_join():

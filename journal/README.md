@@ -72,6 +72,7 @@ a MooseFS file server on one machine.
 - [Pure steps and one driver](python-one-driver.md): what replaced the history of a script's files, and the successor of a lost first host.
 - [Steps that change host paths](python-host-paths.md): why a list of paths, and not a ban on resuming.
 - [How a Python step's outcome reaches the script](python-outcomes.md): why a failed step keeps its number, and a refusal ends the job.
+- [One schema for a step's tables](python-table-schemas.md): how every bucket learns the types without a piece from every task.
 - [Tables as a unit](python-tables.md): buckets, samples, large values in memory, and the targets that were missed.
 - [What `stream` got wrong](stream-correctness.md): failing pipelines, compressed input and edited scripts.
 - [Encrypting the links](encryption.md): a key for each link, from the handshake that we had.

@@ -12,7 +12,7 @@ None of the losing options below was built. Their verdicts are by reasoning, unl
 | Who cuts rows into buckets | The worker, with NumPy and Arrow. For 1.25 million rows, hashing, ordering, gathering and packing took 12, 18, 22 and 13 ms, beside 43 ms for Polars to read them | Rust in the node, as the trial proposed. It would need Arrow's crates, and every table would cross the socket before it was cut. A pair for each row had cost 250 ns, or 310 ms here |
 | The hash | Our own, of the value as a float, as nanoseconds or as bytes | The library's. Polars' may change with its version, and the two sides of a join often differ in type: pandas makes floats of integers as soon as one is missing |
 | How many buckets | One for each task, from 64 to 16,384 | By the files' sizes, since a task need not be a file. Nor by the cluster, or the output would depend on that |
-| A bucket without rows of one input | Every task sends every bucket a piece, if only an empty one. So all buckets have the same columns and types | Passing `None`, which every join would have to test for |
+| A bucket without rows of one input | Every task sends every bucket a piece, if only an empty one. So all buckets have the same columns and types. That cost tasks times buckets, and [has been replaced](python-table-schemas.md) | Passing `None`, which every join would have to test for |
 | Splitters and hot keys | A step of its own samples one task in eight. It is saved, so a resume has the same buckets | The engine's sketches, which depend on the cluster. Mapping in the script, which would start Polars' threads before the fork |
 | Comparing rows with splitters | Column by column, by their ranks among the splitters' values | A prefix of the first column, which puts a whole chromosome in one bucket |
 | Large values | The node cuts them into records of 64 KiB | Larger blocks in the router and the merge, which hold one from every sender. This was Python's alone at first, and is [now the engine's](#touching-storage-once) |

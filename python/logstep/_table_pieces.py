@@ -76,12 +76,13 @@ class Received(NamedTuple):
     """What a bucket has got of one input.
 
     Attributes:
+        rows: In some tables, each with the names and the `Column.meaning` of its columns.
         earlier: The layouts of the pieces that 4d26361e has saved, which sent no news.
     """
 
     news: list[News]
     earlier: list[Layout]
-    rows: list[Any]
+    rows: list[tuple[Any, list[tuple[str, str]]]]
 
 
 def news_of(layout: Layout, place: int, task: int, item: int, notes: Notes) -> bytes:
@@ -94,12 +95,13 @@ def cut(
     """For each key, the rows from a start to an end."""
     rows = table.rows
     if table.kind == Kind.NUMPY:
-        form, note, pack = Form.RECORDS, rows.dtype, _records(rows)
+        form, types, pack = Form.RECORDS, rows.dtype, _records(rows)
     elif len(rows) < _FEW_ROWS * len(stretches) and None not in map(_width, rows.schema.types):
-        form, note, pack = Form.ROWS, rows.schema, _rows(rows)
+        form, types, pack = Form.ROWS, rows.schema, _rows(rows)
     else:
-        form, note, pack = Form.STREAM, rows.schema, _stream(rows)
-    heading = _HEADING.pack(form, place, notes.store(note))
+        form, types, pack = Form.STREAM, rows.schema, _stream(rows)
+    meanings = [(it.name, it.meaning()) for it in table.layout.columns]
+    heading = _HEADING.pack(form, place, notes.store((types, meanings)))
     most = max(1, LARGEST_FRAME * len(rows) // max(rows.nbytes, 1))
 
     def pieces(key: bytes, start: int, end: int) -> Iterator[tuple[bytes, bytes]]:
@@ -124,17 +126,18 @@ def receive(pieces: Iterable[bytes], input_count: int, notes: Notes) -> list[Rec
         if form == Form.EARLIER:
             for place, table in map(read_earlier, run):
                 inputs[place].earlier.append(table.layout)
-                inputs[place].rows.append(table.rows)
+                inputs[place].rows.append((table.rows, []))
             continue
         bodies = [memoryview(it)[_HEADING.size :] for it in run]
         if form == Form.NEWS:
             inputs[place].news.extend(News(note, *_SOURCE.unpack(it)) for it in bodies)
-        elif form == Form.RECORDS:
-            dtype = notes.read(note)
-            inputs[place].rows.extend(_from_records(bodies, dtype))
+            continue
+        types, meanings = notes.read(note)
+        if form == Form.RECORDS:
+            parts = _from_records(bodies, types)
         else:
-            unpack = _from_rows if form == Form.ROWS else _from_streams
-            inputs[place].rows.append(unpack(bodies, notes.read(note)))
+            parts = [(_from_rows if form == Form.ROWS else _from_streams)(bodies, types)]
+        inputs[place].rows.extend((it, meanings) for it in parts)
     return inputs
 
 

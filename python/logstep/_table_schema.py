@@ -12,6 +12,7 @@ from typing import Any, Hashable, Iterator, NamedTuple, Sequence
 
 from . import _table_pandas, _table_types
 from ._objects import is_a
+from ._storage import digest
 from ._table_types import Unlike, package
 
 # So many different lists of categories show that a column has no one list.
@@ -34,6 +35,14 @@ class Column(NamedTuple):
     # In an Arrow array, with a digest by which equal lists are known.
     categories: Any = None
     categories_digest: str = ""
+
+    def meaning(self) -> str:
+        """What the type that it travels in does not say: a zone, a unit, or an Enum."""
+        if isinstance(self.own, _table_pandas.Dtype):
+            return " ".join(
+                str(getattr(self.own.values, it, "")) for it in ("tz", "freq", "closed")
+            )
+        return "" if self.own is None else digest(_table_types.all_enum_values(self.own))
 
     def __str__(self) -> str:
         if isinstance(self.own, _table_pandas.Dtype):
@@ -72,7 +81,7 @@ class Heard:
                 self._sorts[sort], is_news = task, True
         for column in (it for it in layout.columns if it.has_values and it.categories_digest):
             known = self._categories.setdefault(column.name, {})
-            lower = [digest for digest, first in known.items() if first <= task]
+            lower = [it for it, first in known.items() if first <= task]
             if column.categories_digest not in lower and len(lower) < _LISTS_OF_CATEGORIES:
                 known[column.categories_digest], is_news = task, True
         return is_news
@@ -102,12 +111,24 @@ class Schema:
             for column in layout.columns:
                 self._given.setdefault(column.name, []).append((source, layout, column))
         columns = [self._settle(name, first.kind) for name in self._given]
+        self._meanings = {
+            (name, it.meaning())
+            for name in self._given
+            for _, _, it in self._given[name]
+            if it.has_values
+        }
         has_rows = any(it.has_rows for _, it in layouts)
         self.layout = Layout(first.kind, columns, has_rows, self._heading(columns))
 
     def witness(self, name: str) -> tuple[object, Column] | None:
         """The first table with values in that column, and its task."""
         return next(((source, it) for source, _, it in self._given[name] if it.has_values), None)
+
+    def check_meanings(self, rows: Any, meanings: Sequence[tuple[str, str]]) -> None:
+        """A table may have sent no news because of a task that has since given another."""
+        for name, _ in sorted({*meanings} - self._meanings):
+            if self.layout.kind == Kind.NUMPY or rows[name].null_count < len(rows):
+                raise _unheard(name)
 
     def conformed(self, rows: Any) -> Any:
         """Those of any of the tables, with the settled columns and types."""
@@ -135,10 +156,7 @@ class Schema:
         given = [(source, it) for source, _, it in self._given[column.name] if it.has_values]
         alike = [it for it in given if (it[1].type.base if is_numpys else it[1].type) == kind]
         if not alike:
-            raise TypeError(
-                f"a task has given the column {column.name!r} another type when it was run again: "
-                "give that column one type in `map`, and pass overwrite=True"
-            )
+            raise _unheard(column.name)
         if self.layout.kind == Kind.PANDAS and column.own.mixed:
             return _table_pandas.as_mixed(values, column.type)
         try:
@@ -222,6 +240,13 @@ def unlike(one: tuple[object, Column], other: tuple[object, Column], reason: str
     )
 
 
+def _unheard(name: str) -> TypeError:
+    return TypeError(
+        f"a task has given the column {name!r} another type when it was run again: give that "
+        "column one type in `map`, or remove the job's state folder, and run the script again"
+    )
+
+
 def _of_numpy(columns: Sequence[Column]) -> Column:
     return columns[0]._replace(type=_table_types.common_dtype([it.type for it in columns]))
 
@@ -248,13 +273,7 @@ def _of_arrow(columns: Sequence[Column]) -> Column:
 def _of_pandas(columns: Sequence[Column]) -> Column:
     """As in `concat`, categories that differ give way to their values."""
     arrow, first = package("pyarrow"), columns[0]
-    # A zone, or the unit of a period, is not in the type that travels.
-    details = {
-        (str(getattr(it.own.values, "tz", "")), getattr(it.own.values, "freq", None))
-        + (getattr(it.own.values, "closed", None), it.own.label)
-        for it in columns
-    }
-    if len(details) > 1:
+    if len({(it.meaning(), it.own.label) for it in columns}) > 1:
         raise Unlike
     kind = _table_types.common_field([arrow.field("", it.type) for it in columns]).type
     if _have_the_same_categories(columns) and len({it.type for it in columns}) == 1:

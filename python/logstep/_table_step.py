@@ -178,9 +178,9 @@ class TableStep(Step):
             del pieces
             schemas = [self._schema_of(*it) for it in zip(self._inputs, inputs)]
             check_keys(schemas, self._by)
-            if not any(len(rows) for it in inputs for rows in it.rows):
+            if not any(len(rows) for it in inputs for rows, _ in it.rows):
                 continue
-            tables = [Table.joined(schema, it.rows) for schema, it in zip(schemas, inputs)]
+            tables = list(map(_whole, schemas, inputs))
             del inputs
             if self._is_ordered:
                 tables = [it.sorted_by(self._by) for it in tables]
@@ -335,6 +335,12 @@ class _Sampling(Step):
 
     def _items(self, number: int) -> Iterable[Any]:
         return self._step._items(self._numbers[number])
+
+
+def _whole(schema: Schema, received: Received) -> Table:
+    for rows, meanings in received.rows:
+        schema.check_meanings(rows, meanings)
+    return Table.joined(schema, [rows for rows, _ in received.rows])
 
 
 def _joined(tables: list[tuple[object, Table]]) -> Table:

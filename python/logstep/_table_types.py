@@ -75,6 +75,15 @@ def enum_values(field: Any) -> bytes:
     return b"".join(notes[it] for it in notes if it.startswith(b"_PL_ENUM_VALUES"))
 
 
+def all_enum_values(field: Any) -> list[bytes]:
+    """Those of each Enum within it."""
+    inner = (field.type.field(it) for it in range(field.type.num_fields))
+    return [
+        *filter(None, [enum_values(field)]),
+        *(it for own in inner for it in all_enum_values(own)),
+    ]
+
+
 def first_unlike(things: Sequence[Any], unite: Callable[[Sequence[Any]], Any]) -> tuple[int, int]:
     """The places of two, among some that `unite` refuses, to show the user."""
     for place in range(1, len(things)):

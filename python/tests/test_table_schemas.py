@@ -445,6 +445,23 @@ def test_a_step_goes_on_from_the_pieces_that_4d26361e_has_saved():
     pd.testing.assert_frame_equal(pickle.loads(record)[0][1], pd.concat(frames, ignore_index=True))
 
 
+@pytest.mark.parametrize(
+    "before, after",
+    [
+        [pl.DataFrame({"k": 0, "x": pl.Series([it], dtype=pl.Enum([it]))}) for it in "ab"],
+        [pd.DataFrame({"k": [0], "x": TOKYO[0].tz_convert(it)}) for it in ("UTC", "Asia/Tokyo")],
+        [pd.DataFrame({"k": [0], "x": 1}), pd.DataFrame({"k": [0]})],
+        [pa.table({"k": [0], "x": [it]}) for it in (1, "a")],
+    ],
+    ids=["enum", "zone", "column", "type"],
+)
+def test_a_table_whose_news_was_lost_with_another_tasks_attempt_is_not_changed(before, after):
+    [lost], [step] = (workers_for([it, before], None, 1, buckets=1) for it in (before, after))
+    list(lost.map(0, Trail()))
+    with pytest.raises(TypeError, match="the column 'x' another type when it was run again"):
+        list(step.reduce(iter([*step.map(0, Trail()), *lost.map(1, Trail())]), Trail()))
+
+
 def sent_by(tables, **options):
     [step] = workers_for(tables, None, 1, **options)
     return [len(value) for _, value in shuffled([step], range(len(tables)))]

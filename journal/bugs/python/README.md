@@ -124,3 +124,10 @@
 - [A resume missed a constant from `__main__`, a docstring or an annotation](resume-misses-main-and-docstrings.md)
 - [A pysam file with `threads=2` hung every task](pysam-threads-hang-workers.md)
 - [`undo` did not stop a script, and left the undone tasks' files](undo-between-steps.md)
+- [Tables' values changed on their way to `reduce`](tables-types-guessed-in-each-bucket.md)
+- [A step on tables cost the square of its tasks](tables-cost-tasks-times-buckets.md)
+- [`write="parquet"` dropped the functions' own files](tables-rewriting-drops-files.md)
+- [A step hung once the script had used Polars](polars-step-hangs-after-a-look.md)
+- [Small values failed as one large value](small-values-fail-as-one.md)
+- [The hour that the clocks repeat was reduced twice](repeated-hour-is-reduced-twice.md)
+- [A big-endian masked array lost its fill value](masked-array-loses-fill-value.md)

@@ -5,7 +5,9 @@ use std::{fs, ops::Range};
 use fastrand::Rng;
 use logstep_genomics::Caller::Builtin;
 
-use crate::cohort::{Cohort, Edit, fragments, random_bases, record_at, value};
+use crate::cohort::{
+    Cohort, Edit, READ, fragments, random_bases, record_at, reverse_complement, value,
+};
 
 const GENOME: usize = 40_000;
 
@@ -461,4 +463,33 @@ fn two_peoples_copies_cost_a_third_no_variant() {
     let record = record_at(&records, 9900);
     assert_eq!(record[6], "PASS");
     assert_eq!([0, 1, 2].map(|it| value(record, it, "GT")), ["0/1", "./.", "./."]);
+}
+
+#[test]
+fn reads_that_fade_beyond_a_grown_run_are_no_microbes() {
+    let (run, grown) = ("A".repeat(34), "A".repeat(44));
+    let mut cohort = Cohort::new(&[20_000], &[(9999, "C"), (10_000, &run), (10_034, "C")]);
+    let (snp, mut rng) = (cohort.snp(9980), Rng::with_seed(17));
+    cohort.tile("a", 0..20_000, &[]);
+    let bases = cohort.chromosome(0..20_000, &[snp, (10_000, 34, &grown)]);
+    let mut reads = Vec::new();
+    for (bases, first) in [(reverse_complement(&bases), 9966), (bases, 10_000)] {
+        for start in (0..19_900).step_by(10) {
+            let sound = if start < first { (first + 44 - start).min(READ) } else { READ };
+            reads.push(
+                bases[start..start + sound].to_owned() + &random_bases(READ - sound, &mut rng),
+            );
+        }
+    }
+    let carrying = |cohort: &Cohort| {
+        let records = cohort.call(Builtin, "");
+        value(record_at(&records, 9980), 0, "AD").split_once(',').unwrap().1.parse::<u32>().unwrap()
+    };
+    cohort.add_lane("a", &[reads]);
+    let alone = carrying(&cohort);
+    // These come from another run, and leave this one at both its ends.
+    let [before, after] = [(); 2].map(|()| random_bases(60, &mut rng));
+    let other = before + &cohort.genome[9996..10_038] + &after;
+    cohort.add_lane("a", &[Vec::from_iter((0..8).map(|it| other[it..it + 150].to_owned()))]);
+    assert!(carrying(&cohort) >= alone, "the SNP's own reads are dropped");
 }

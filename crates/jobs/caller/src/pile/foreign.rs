@@ -28,6 +28,7 @@ pub use self::trail::Trail;
 use self::{
     edge::{Edge, OVERHANG},
     sequel::Sequel,
+    trail::joined,
 };
 use super::{Pile, Read, Side};
 use crate::{haplotype::OVERSHOOT, read::Mate};
@@ -69,20 +70,23 @@ impl Pile {
         let shared = trail.copied().iter().chain(islands.iter().map(|it| &it.sorted));
         let shared = Vec::from_iter(shared.cloned());
         foreign.extend(islands);
-        if !foreign.is_empty() {
-            trail.note_sorted(&foreign, own);
-            self.sort_fragments(&foreign, &shared, recount);
+        if foreign.is_empty() {
+            return Vec::new();
         }
-        foreign.iter().map(Foreign::extent).collect()
+        trail.note_sorted(&foreign, own);
+        let mut doubts = self.sort_fragments(&foreign, &shared, recount);
+        doubts.extend(foreign.iter().map(Foreign::extent));
+        joined(doubts)
     }
 
-    /// Drops those that leave at a `foreign` place. Doubts those there that lie wholly on `shared` stretches.
+    /// Drops those that leave at a `foreign` place, and gives their reads' spans. Doubts those there that lie wholly on
+    /// `shared` stretches.
     fn sort_fragments(
         &mut self,
         foreign: &[Foreign],
         shared: &[Range<i32>],
         mut recount: impl FnMut(&Self, &Read, i16),
-    ) {
+    ) -> Vec<Range<i32>> {
         let mut leaving = BTreeSet::from_iter(foreign.iter().flat_map(|it| it.fragments.clone()));
         for &(side, position) in foreign.iter().flat_map(|it| &it.edges) {
             let near = self.over(position - OVERHANG..position + OVERHANG).map(|(_, read)| read);
@@ -103,9 +107,11 @@ impl Pile {
             confined.remove(&read.fragment);
         }
 
+        let mut dropped = Vec::new();
         for mut read in std::mem::take(&mut self.reads) {
             if leaving.contains(&read.fragment) {
                 recount(self, &read, -1);
+                dropped.push(read.span);
                 continue;
             }
             if confined.contains(&read.fragment) && is_confined(&read) && is_sorted(&read) {
@@ -117,6 +123,7 @@ impl Pile {
             self.reads.push(read);
         }
         self.count_depths();
+        dropped
     }
 
     /// Those of microbes. The pile's position 0 is at this `place` of the genome.

@@ -236,7 +236,7 @@ impl Pile {
 }
 
 /// The same positions as some `spans`, in order and apart.
-fn joined(mut spans: Vec<Range<i32>>) -> Vec<Range<i32>> {
+pub fn joined(mut spans: Vec<Range<i32>>) -> Vec<Range<i32>> {
     spans.sort_by_key(|it| it.start);
     spans.dedup_by(|next, last| {
         let meets = next.start <= last.end;

@@ -20,8 +20,8 @@ const FACTORS: RangeInclusive<f64> = 0.2..=1.6;
 /// may be another variant's, and confirms nothing by itself.
 const BY_SHARP_ENDS: [f64; 3] = [0.0, FOR_A_BORDER / 2.0, 2.0 * FOR_A_BORDER];
 
-/// The same if its ends lie in two copies of one repeat. Those of most events without a junction do, and a bias's seldom.
-const BETWEEN_REPEATS: f64 = 2.3;
+/// The same if its ends lie in two copies of one repeat. Those of most events without a junction do, and hardly a bias's.
+const BETWEEN_REPEATS: f64 = 4.6;
 
 /// The longest stretch over which a library's depth readily dips. Each further one of this length counts 1 against a dip.
 const LONGEST_DIP: f64 = 100_000.0;

@@ -291,10 +291,11 @@ mod tests {
             let mut segmenter = Segmenter::new(0, 2, noise);
             for bin in 0..6000 {
                 let copies = if (2000..4000).contains(&bin) { 1.0 } else { 2.0 };
-                segmenter.add(bin * BIN..(bin + 1) * BIN, copies, None, &[]);
+                let border = (bin == 2000).then_some(Border { position: bin * BIN, rises: false });
+                segmenter.add(bin * BIN..(bin + 1) * BIN, copies, None, border.as_slice());
             }
             let hets = vec![2000 - flank, 4000 + flank];
-            let events = Segmentation { hets, ..segmenter.finish() }.events(|_| true);
+            let events = Segmentation { hets, ..segmenter.finish() }.events(|_| false);
             bias::is_ruled_out(events.iter().map(|it| it.for_bias))
         };
         assert_eq!([30, 160].map(is_confirmed), [true, false]);

@@ -2,7 +2,7 @@
 //!
 //! By itself it says next to nothing, since a dip in depth may lie in a run of homozygosity of any length.
 //! What such a run seldom does is to begin and end where the depth changes. Even that happens, so it counts only
-//! beside a breakpoint that is no [stray](super::junctions), or between [repeats](super::repeats) that explain why there is none.
+//! beside a breakpoint that is no [stray](super::junctions), or where [repeats](super::repeats) or a chromosome's end explain why there is none.
 //!
 //! The gaps between a person's heterozygotes have a long tail. One is taken to be longer than `x` times their
 //! mean with a chance of `1 / (1 + x)²`. Two copies have one gap across the stretch. One copy has a gap that

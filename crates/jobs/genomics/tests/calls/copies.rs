@@ -303,7 +303,7 @@ fn a_change_in_depth_that_nothing_confirms_does_not_pass() {
 }
 
 #[test]
-fn a_lack_of_heterozygotes_confirms_a_loss_only_if_it_ends_where_that_does() {
+fn in_a_run_of_homozygosity_a_loss_passes_only_between_repeats() {
     const SIZE: usize = 400_000;
     let samples = [
         ("within", 100..130, 0.5, 60..180, "DepthOnly"),
@@ -311,9 +311,9 @@ fn a_lack_of_heterozygotes_confirms_a_loss_only_if_it_ends_where_that_does() {
         ("inbred", 180..260, 0.5, 0..400, "DepthOnly"),
         ("deep", 270..290, 0.15, 230..330, "DepthOnly"),
         ("carrier", 300..330, 0.5, 300..330, "PASS"),
+        ("inbred_carrier", 350..370, 0.5, 0..400, "PASS"),
     ];
-    let dips = samples.each_ref().map(|(_, dip, ..)| 1000 * dip.start..1000 * dip.end);
-    assert_filters(with_repeats(SIZE, &dips), &samples);
+    assert_filters(with_repeats(SIZE, &[300_000..330_000, 350_000..370_000]), &samples);
 }
 
 #[test]
@@ -332,7 +332,7 @@ fn a_loss_of_a_few_kilobases_passes_between_repeats() {
     let samples = [
         ("a", 40..46, 0.5, 40..46, "PASS"),
         ("b", 140..147, 0.5, 139..148, "PASS"),
-        ("c", 240..248, 0.5, 239..248, "PASS"),
+        ("c", 240..243, 0.5, 238..245, "PASS"),
     ];
     let losses = samples.each_ref().map(|(_, loss, ..)| 1000 * loss.start..1000 * loss.end);
     assert_filters(with_repeats(300_000, &losses), &samples);

@@ -113,6 +113,7 @@ a MooseFS file server on one machine.
 - [Reads that mislead](reads-that-mislead.md): noise that looked like a paralogue, fading strands, microbes and spliced copies.
 - [Filters that cost calls](filters-that-cost-calls.md): what fading, satellite and the mask lose in ordinary people, and what they remove.
 - [Further copies](further-copies.md): one model of depth and ends in place of three rounds of rules, and a filter for what it cannot tell.
+- [Ordinary people](ordinary-people.md): what the filters about copies cost those who have none, and the rule that they must meet.
 - [Unreliable regions](unreliable-regions.md): masking a missing paralogue's calls, and not a true haplotype's.
 - [Thinning](thinning.md): what must not notice it, and the accuracy at 300x.
 - [Split reads](split-reads.md): supplementary records, so that delly can use our CRAM.

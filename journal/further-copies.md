@@ -5,6 +5,8 @@ All the rules ended in a yes or a no. But a lone intron of a copy and a true del
 
 Nobody had tried an uneven library or an exome with copies either. `bench/spliced` now does, and there the rules failed in 2% and in 40% of all exons.
 
+The thresholds and figures here have since [given way to stricter ones](ordinary-people.md).
+
 ## The design
 
 - **One hidden Markov model** (`pile/foreign/surplus.rs`) runs along a region in legs of 200 bases. Its state is what the sample has (nothing odd, an intron, a deletion, a gain nearby, or a copy of three strengths) and the library's own level.

@@ -82,6 +82,9 @@
 - [`--keep-duplicates` counts a lane twice if it comes again in another order](new-call-twin-lanes-in-another-order.md)
 - [Every human sample has a deletion of the `N` at chrM:3107](new-call-unknown-base-deleted.md)
 - [One badly overrated quality made heterozygotes homozygous](new-call-usual-quality-of-a-bad-bin.md)
+- [`--cnv` filtered deletions between repeats, and whole chromosomes](losses-between-repeats-filtered.md)
+- [Ordinary people's sequence was taken for spliced copies and microbes](ordinary-sequence-taken-for-copies.md)
+- [Others' spliced copies filtered a carrier who had none](others-copies-filter-a-carrier.md)
 - [`--ped` misread a `.psam` file without families](ped-misreads-psam.md)
 - [True SNPs beside a run were taken for fading](snps-beside-runs-taken-for-fading.md)
 - [At 6x, `QUAL` was too hopeful](qual-too-hopeful.md)

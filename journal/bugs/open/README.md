@@ -22,3 +22,4 @@
 - [One repeat stalls a large cohort, and files and threads pass their limits](costs-that-outgrow-the-job.md)
 - [Three needless failures in workflows with `--each` or Snakemake](workflows-around-each.md)
 - [One hung write stops the heartbeat](hung-write-stops-the-heartbeat.md)
+- [A spliced copy of a gene may pass a false call](spliced-copy-passes-a-false-call.md)

@@ -493,3 +493,36 @@ fn reads_that_fade_beyond_a_grown_run_are_no_microbes() {
     cohort.add_lane("a", &[Vec::from_iter((0..8).map(|it| other[it..it + 150].to_owned()))]);
     assert!(carrying(&cohort) >= alone, "the SNP's own reads are dropped");
 }
+
+#[test]
+fn near_spliced_copies_a_join_of_the_gvcfs_passes_nothing_that_fails_from_reads() {
+    const SIZE: usize = 120_000;
+    let exons = Vec::from_iter((5000..SIZE - 5000).step_by(5000).map(|it| it..it + 1500));
+    let sites = exons.array_windows().map(|[a, b]| [(a.end, "GT"), (b.start - 2, "AG")]);
+    let mut cohort = Cohort::new(&[SIZE], Vec::from_iter(sites).as_flattened());
+    let mut rng = Rng::with_seed(18);
+    let with_snps = |exon: &Range<usize>| {
+        let snps = exon.clone().skip(45).step_by(230).map(|it| cohort.snp(it));
+        cohort.chromosome(exon.clone(), &Vec::from_iter(snps))
+    };
+    let copy = String::from_iter(exons.iter().map(with_snps));
+    for sample in ["a", "b", "c", "d"] {
+        for _ in 0..2 {
+            let snps = (500..SIZE - 500).step_by(311).filter(|_| rng.f64() < 0.4);
+            let snps = Vec::from_iter(snps.map(|it| cohort.snp(it)));
+            cohort.shear(sample, &cohort.chromosome(0..SIZE, &snps), 10);
+        }
+        if sample < "c" {
+            cohort.shear(sample, &copy, 10);
+        }
+    }
+    let passing = |records: Vec<Vec<String>>| {
+        Vec::from_iter(records.into_iter().filter(|it| it[6] == "PASS").map(|it| it[1].clone()))
+    };
+    let from_reads = passing(cohort.call(Builtin, "--gvcf"));
+    cohort.join_gvcfs("");
+    let mut more = passing(cohort.records("joined/cohort.vcf.gz"));
+    assert!(more.len() > 300);
+    more.retain(|it| !from_reads.contains(it));
+    assert_eq!(more, [""; 0]);
+}

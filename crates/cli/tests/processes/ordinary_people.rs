@@ -52,3 +52,9 @@ fn nor_sequence_between_structural_variants() {
 fn nor_exomes_with_flawed_pairs_and_amplicons_of_unequal_depth() {
     assert_right(&["exome-chimeras", "exome-dark", "amplicons"], 0);
 }
+
+#[test]
+fn nor_a_family_with_a_trisomy_and_rows_of_similar_genes() {
+    assert_right(&["trisomy"], 10);
+    assert_right(&["gene-families"], 0);
+}

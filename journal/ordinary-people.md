@@ -30,7 +30,7 @@ So the chance now counts only where the reads' own bases tell the same story.
 | Two replaced blocks within a kilobase | 502 | 57 | 2 |
 | A deletion from `GT` to `AG` in each region | 7,610 | 14 | 0 |
 | Exomes with chimeras or dark mates | 7,837 | 662 | 2 |
-| Amplicons | 2,884 | 196 | 5, of which 2 are beside runs |
+| Amplicons | 2,884 | 196 | 3 |
 | 5x to 300x, short inserts, trisomy, gene families | 39,712 | 12 | 12, all by other filters |
 
 The false calls are from `bench/spliced --seed 77431 --repeats 2` at 30x, against d638dbd3, with wrong genotypes counted. **The real rates are assumed, not measured:** ten copies that the reference lacks in each person, and 25,000 variants in an exome.
@@ -43,9 +43,9 @@ The false calls are from `bench/spliced --seed 77431 --repeats 2` at 30x, agains
 | Microbes' islands | 2, among 400 pairs of replaced blocks | 350 from 400 islands | A person has a few such pairs at most, so one island pays for them |
 | `DepthOnly` | 2 of 64 lone deletions of 3 to 9 kb between repeats, where d638dbd3 lacks 1 of 16 | [44 in 507 dips and rises](copy-number.md#calls-that-rest-on-depth-alone), when it was added | Unknown: no real library's dips have been counted |
 
-In the four sets of real reads, every record, filter and genotype is as before. The parts of the child's reads in `bench/accuracy --seed 561204` have one error fewer.
+The column "Now" also has [the changes to fading and the mask](filters-that-cost-calls.md). With the first three points of the design alone, every record, filter and genotype of the four sets of real reads is as before. The parts of the child's reads in `bench/accuracy --seed 561204` have one error fewer.
 
-**What it cost.** More of the artefacts pass. Of 7,200 exons with a copy, 21 have a false call, where 2 had. Of 400 microbial islands 2 do in an even library, 11 at 15x, and 27 in an uneven one, where one seed had 1 of 200 before.
+**What it cost.** More of the artefacts pass. Of 7,200 exons with a copy, 28 have a false call, where 2 had. Of 400 microbial islands 2 do in an even library, 11 at 15x, and 27 in an uneven one, where one seed had 1 of 200 before.
 With `--small`, the missing paralogues of `bench/accuracy` had 152 errors in place of 144, and HLA one more.
 
 ## Options that were tried

@@ -11,4 +11,4 @@ A chromosome with two deletions within a kilobase lost its reads, so the other's
 
 **Tests.** `ordinary_people.rs`, `foreign::the_bases_in_which_reads_were_set_aside_are_counted_and_have_no_sure_homozygote`, and `foreign::reads_that_fade_beyond_a_grown_run_are_no_microbes`.
 
-**Cost.** A copy passes a false call in one exon of 350, [in place of one in 3,600](../open/spliced-copy-passes-a-false-call.md).
+**Cost.** A copy passes a false call in one exon of 260, [in place of one in 3,600](../open/spliced-copy-passes-a-false-call.md).

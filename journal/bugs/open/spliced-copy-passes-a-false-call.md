@@ -1,6 +1,6 @@
 # A spliced copy of a gene may pass a false call
 
-**Shows.** In `bench/spliced`, 21 of 7,200 exons with a copy pass a false call: 4 of 3,600 at 30x, and 17 at 15x.
+**Shows.** In `bench/spliced`, 28 of 7,200 exons with a copy pass a false call: 4 of 3,600 at 30x, and 24 at 15x.
 
 **Cause.** A copy is believed in only where [several fragments skip an intron](../../ordinary-people.md#the-design), since depth alone took far more true variants from people without one.
 At 15x such fragments may be too few. And a gene's outermost exon may have its only intron across a region's border.

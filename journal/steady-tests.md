@@ -143,3 +143,5 @@ The job then gave up, as the guide says that it does. The disk is now full for 2
 `file_systems::gluster` once waited until its time limit. Its input could not be written, before logstep had started: the client had greeted both bricks within 3 µs, refused the second for a "changed" volume id
 that equalled its own, and logged "Needs remount". We infer a race within the client. The rig now mounts again until both bricks are connected. The scenario and its limits are as they were.
 The race was seen once, so the second mount has not been seen to happen.
+
+Each rig now says if it did not start. Those of GlusterFS and NFS exit with 3 before any scenario has begun, and are then started once more. A scenario that fails is never tried again.

@@ -2,6 +2,7 @@
 # Runs scenario.sh on GlusterFS, with a FUSE client for each host. It all happens in namespaces of
 # its own, and ends with the script. Needs root, /dev/fuse, and Debian's glusterfs-server and glusterfs-client.
 #   [SCENARIO=steps|long-cache] gluster.sh WORK_DIR LOGSTEP
+# It exits with 3 if the file system did not come up, before logstep has run.
 set -u
 [[ $$ == 1 ]] || exec timeout 600 unshare --net --mount --pid --uts --fork --mount-proc --kill-child "$0" "$@"
 export here=$(dirname "$(realpath "$0")") logstep=$(realpath "$2") work=$(realpath -m "$1")
@@ -15,7 +16,7 @@ printf '127.0.0.1 localhost\n10.9.0.1 server\n' >hosts; mount --bind hosts /etc/
 ip link set lo up; ip link add br0 up type bridge; ip addr add 10.9.0.1/24 dev br0
 mkdir -p /var/lib/glusterd /var/log/glusterfs
 mount --bind state /var/lib/glusterd; mount --bind log /var/log/glusterfs; glusterd
-gluster --mode=script volume create shared 10.9.0.1:"$work"/brick{1,2} force && gluster volume start shared || exit
+gluster --mode=script volume create shared 10.9.0.1:"$work"/brick{1,2} force && gluster volume start shared || exit 3
 
 be_host() {
   source "$here/${SCENARIO:-scenario}.sh"
@@ -26,6 +27,7 @@ be_host() {
     (($(cat "$shared"/.meta/graphs/active/shared-client-?/private | grep -c '^connected = 1') == 2)); do
     say "mounting again"; umount --lazy "$shared"; sleep 0.2
   done
+  touch "$signals/mounted.$1"; await started
   if (($1 == 0)); then make_input >"$shared/in.txt"; touch "$signals/input"; fi
   await input
   scenario "$1" gluster && touch "$signals/passed.$1"
@@ -36,6 +38,11 @@ for ((host = 0; host < host_count; host++)); do
   until [[ -e signals/apart.$host ]]; do sleep 0.1; done
   ip link add "host$host" up master br0 type veth peer eth0 netns $!
 done
+until (($(ls signals | grep -c ^mounted) == host_count)); do
+  ((SECONDS < 120)) || { tail -n 50 host?.log; exit 3; }
+  sleep 0.1
+done
+touch signals/started
 wait
 (($(ls signals | grep -c ^passed) == host_count)) || { tail -n 50 host?.log; exit 1; }
 grep -h 'is right' host?.log

@@ -2,6 +2,7 @@
 # Runs scenario.sh on Linux's NFS, versions 4.2 and 3 side by side. Each has a QEMU guest for its server, and one for each host.
 # Needs root, Debian's nfs-kernel-server, and what ../guests.sh needs.
 #   [SCENARIO=steps] nfs.sh WORK_DIR LOGSTEP
+# It exits with 3 if some host never had the file system.
 here=$(dirname "$(realpath "$0")")
 shared=/nfs logstep=/run/logstep
 [[ -z ${WORK:-} ]] || SCENARIO=$(<"$WORK/scenario")
@@ -52,8 +53,8 @@ tasks_write_files() {
 be_host() {
   modprobe -a nfsv4 nfsv3; cp "$WORK/logstep" $logstep; mkdir -p $shared /run/rpcbind; rpcbind; rpc.statd
   await serving
-  mount -t nfs -o "vers=$version" "$server:$folder" $shared && scenario "$1" "v$version" && edits_are_seen "$1" &&
-    tasks_write_files "$1" && touch "$signals/passed.$1"
+  mount -t nfs -o "vers=$version" "$server:$folder" $shared && touch "$signals/mounted.$1" &&
+    scenario "$1" "v$version" && edits_are_seen "$1" && tasks_write_files "$1" && touch "$signals/passed.$1"
   touch "$signals/done.$1"
 }
 
@@ -69,6 +70,8 @@ set -e
 mkdir -p "$1"
 strip -o "$1/logstep" "$2"
 echo "$SCENARIO" >"$1/scenario"
-LIMIT=${LIMIT:-600} "$here/../guests.sh" "$1" $((2 * guests)) "$0" >"$1/log"
+LIMIT=${LIMIT:-600} "$here/../guests.sh" "$1" $((2 * guests)) "$0" >"$1/log" || status=$?
+(($(ls "$1"/out/{4.2,3} | grep -c ^mounted) == 2 * host_count)) || { cat "$1/log"; exit 3; }
+((${status:-0} == 0)) || exit 1
 (($(ls "$1"/out/{4.2,3} | grep -c ^passed) == 2 * host_count)) || { cat "$1/log"; exit 1; }
 grep 'is right' "$1/log"

@@ -7,10 +7,24 @@ use crate::harness::{Job, machine};
 const RIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../rig");
 const LOGSTEP: &str = env!("CARGO_BIN_EXE_logstep");
 
+/// With this status a script says that its file system has not come up.
+const NO_RIG: i32 = 3;
+
+/// A scenario that fails is never tried again. A rig that does not start is, once.
+#[track_caller]
+fn assert_passes(script: &mut Command) {
+    let mut statuses = (0..2).map(|_| script.status().unwrap());
+    let status = statuses.find(|it| it.code() != Some(NO_RIG));
+    assert!(status.expect("the rig did not start, so logstep was not tested").success());
+}
+
 #[test]
 fn gluster() {
     if machine::have_root() {
-        Job::new().sh(&format!("'{RIG}/file-systems/gluster.sh' work '{LOGSTEP}'"));
+        let job = Job::new();
+        assert_passes(
+            job.command(&format!("{RIG}/file-systems/gluster.sh")).args(["work", LOGSTEP]),
+        );
     }
 }
 
@@ -20,7 +34,6 @@ fn gluster() {
 fn nfs() {
     if machine::have_root() {
         let work = concat!(env!("CARGO_TARGET_TMPDIR"), "/nfs");
-        let mut script = Command::new(format!("{RIG}/file-systems/nfs.sh"));
-        assert!(script.args([work, LOGSTEP]).status().unwrap().success());
+        assert_passes(Command::new(format!("{RIG}/file-systems/nfs.sh")).args([work, LOGSTEP]));
     }
 }

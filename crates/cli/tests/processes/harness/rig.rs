@@ -29,7 +29,10 @@ impl Rig {
         let _parent = TempDir::with_prefix_in("rig.", env!("CARGO_TARGET_TMPDIR")).unwrap();
         let dir = _parent.path().join("rig").to_str().unwrap().to_owned();
         let mut rig = Self { dir, addresses: String::new(), _parent };
-        rig.addresses = rig.act(&format!("up {hosts} 400"));
+        let Output { status, stdout, stderr } = rig.script(&format!("up {hosts} 400"));
+        let said = String::from_utf8_lossy(&stderr);
+        assert!(status.success(), "the rig did not start, so logstep was not tested: {said}");
+        rig.addresses = String::from_utf8(stdout).unwrap().trim().to_owned();
         Some(rig)
     }
 

@@ -41,7 +41,7 @@ tasks_write_files() {
   local code='$n = $ENV{LOGSTEP_TASK}; ($shared, $signals) = @ARGV;
     sub meet { open SIGN, ">", "$signals/@_.$n"; sleep 1 until -e "$signals/@_." . (1 - $n) }
     meet "ready";
-    open PARTS, "+<", "$shared/parts" and die;
+    open PARTS, "+<", "$shared/parts" and die; open PARTS, "<", "$shared/parts" or die;
     open OWN, ">>", "$ENV{LOGSTEP_OUT}/$n" or die; syswrite OWN, "x" or die;
     meet "written"; syswrite OWN, $n or die'
   local map="perl -e '$code' $shared $signals"

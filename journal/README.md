@@ -122,6 +122,7 @@ a MooseFS file server on one machine.
 - [Receipts](receipts.md): checksums of what tasks have read, in place of excerpts and excuses.
 - [A command for each sample](each-sample.md): where `--each` runs, how its results outlive a wave, and what `--gvcf-from` replaces.
 - [Other callers' gVCFs](gvcf-input.md): stated genotypes, alleles that are taken apart, and a parser of our own.
+- [What a gVCF means](gvcf-meaning.md): one spelling for reads and files, the copies under a deletion, and a check in six callers' dialects.
 - [Pinned sheets](pinned-sheets.md): why "gone means archived" could not be mended, and what took its place.
 - [One key for a sample's old work](one-key.md): what a resume, `--reuse` and a delivered folder compare.
 - [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples once shared a file.

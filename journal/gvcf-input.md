@@ -22,7 +22,7 @@ The caller's name takes the place of the build's digest, so imported evidence ne
 ## Alleles
 
 Evidence has SNPs and simple indels. To add multi-base alleles would have split the cohort by spelling: one caller writes `TCAT>GCAA` where another writes two SNPs. So each allele is taken apart, into the SNPs and the one gap that need the fewest changes.
-The gap moves left, but never past a SNP of its own allele, since that would be another haplotype. A seeded test rebuilds 5,000 random haplotypes from their parts.
+The gap moves left, but never past a SNP of its own allele, since that would be another haplotype. A seeded test rebuilds 5,000 random haplotypes from their parts. [The caller's own spelling](gvcf-meaning.md) has since replaced that rule.
 
 `*` counts as the reference's allele. The VCF's `./1` would be more exact, but a genotype of evidence has two alleles or none, and `1/1` would double the allele's count.
 

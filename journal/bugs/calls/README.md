@@ -39,6 +39,13 @@
 - [A CRAM without M5 was decoded with the wrong reference](cram-without-m5-gets-other-reference.md)
 - [Rows of genes, and unique sequence between arrays, were given up as satellite](genes-taken-for-satellite.md)
 - [The guide's plink2 loop lost a shard](guide-plink-loop-drops-a-shard.md)
+- [A gVCF's complex allele gave other records than its reads](gvcf-alleles-spelt-otherwise.md)
+- [A gVCF's sample had too many copies under its deletions, and a woman on Y](gvcf-copies-under-deletions.md)
+- [A deep gVCF lost its allele balance](gvcf-deep-counts-cut.md)
+- [A gVCF's `FT`, `LEN`, `LAA` and `PGT` were passed over](gvcf-fields-passed-over.md)
+- [`--gvcf-from` found no unreliable regions in our own gVCFs](gvcf-from-finds-no-unreliable-regions.md)
+- [A cohort of our own gVCFs passed calls near spliced copies](gvcf-own-passes-contested-calls.md)
+- [A gVCF without genotypes was taken, and one with an odd genotype refused](gvcf-without-genotypes.md)
 - [The advice for a damaged index discarded a campaign](index-changes-its-kind.md)
 - [A masked reference that kept its date was called against the old index](index-misses-an-edited-reference.md)
 - [`--keep-alignments` lost the pseudo-autosomal variants if Y was not masked](kept-alignments-lose-the-par.md)
@@ -86,6 +93,7 @@
 - [Ordinary people's sequence was taken for spliced copies and microbes](ordinary-sequence-taken-for-copies.md)
 - [Others' spliced copies filtered a carrier who had none](others-copies-filter-a-carrier.md)
 - [`--ped` misread a `.psam` file without families](ped-misreads-psam.md)
+- [plink2 misread or refused the sites](plink2-misreads-the-sites.md)
 - [True SNPs beside a run were taken for fading](snps-beside-runs-taken-for-fading.md)
 - [At 6x, `QUAL` was too hopeful](qual-too-hopeful.md)
 - [An example's order, quoted pedigrees, and a dead link under `verify`](three-small-faults-of-inputs.md)

@@ -2,6 +2,7 @@
 
 - [`--keep-going` with many bad tasks takes the leader past its memory](control-12-keep-going-memory.md)
 - [Combiners, old large pairs and many threads passed the memory limit](control-12-large-pairs-and-threads-pass-memory.md)
+- [A gVCF of many scaffolds passed `--memory`](gvcf-of-many-scaffolds.md)
 - [With `--cram`, a deep spot in a sample of many lanes overflowed a node](memory-deep-spot-in-many-lanes.md)
 - [BAM input with deep spots passed the memory limit](memory-deep-spots-in-bam.md)
 - [Under `memory.high`, a job stalled and did not spill](memory-high-is-ignored.md)

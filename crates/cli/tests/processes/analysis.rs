@@ -190,3 +190,37 @@ fn the_recipes_find_a_sons_new_variants_and_annotate_the_sites() {
     assert_eq!(positions("-i 'POP_AF > 0' annotated.vcf.gz"), "chr1:4000 ");
     assert_eq!(job.sh("sed 1d genic.afreq | cut -f2 | cut -d: -f1,2"), "chr1:2000\n");
 }
+
+#[test]
+fn annotation_leaves_each_allele_of_a_position_its_own_genotypes() {
+    let job = Job::new();
+    job.write("ref.fa", format!(">chr1\n{}\n", "GTCATGACACACTGGATCCTAGCAT".repeat(12)));
+    let features = [
+        "gene\t1\t300\t.\t+\t.\tID=gene:G;biotype=protein_coding;Name=G",
+        "mRNA\t1\t300\t.\t+\t.\tID=transcript:T;Parent=gene:G;biotype=protein_coding",
+        "exon\t1\t300\t.\t+\t.\tParent=transcript:T",
+        "CDS\t1\t300\t.\t+\t0\tParent=transcript:T",
+    ];
+    job.write("genes.gff3", features.map(|it| format!("chr1\t.\t{it}\n")).concat());
+    let mut sheet = String::from("patient,sample,gvcf\n");
+    for (name, genotype) in [("a", "1/1"), ("b", "1/2"), ("c", "2/3"), ("d", "0/1")] {
+        let lines = format!(
+            "##fileformat=VCFv4.2\n#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT {name}\n\
+             chr1 28 . C T,G,CGG . . . GT:GQ {genotype}:50\nchr1 29 . A <*> . . END=300 GT:DP 0/0:30\n"
+        );
+        job.write(&format!("{name}.g.vcf"), lines.replace(' ', "\t"));
+        sheet += &format!("{name},{name},{name}.g.vcf\n");
+    }
+    job.write("samples.csv", sheet);
+    job.sh(&format!(
+        "set -e; {CALL} --serial --output calls --pgen
+         bcftools view -v indels calls/sites/00000.vcf.gz -Oz -o population.vcf.gz
+         bcftools index population.vcf.gz"
+    ));
+    job.sh(&commands("Annotating the sites"));
+    assert_eq!(
+        job.sh("awk 'NR > 1 { print $4, $(NF - 1) }' genic.afreq"),
+        "T 0.5\nG 0.25\nCGG 0.125\n"
+    );
+    assert_eq!(job.sh("bcftools query -f '%POP_AF ' annotated.vcf.gz"), ". . 0.125 ");
+}

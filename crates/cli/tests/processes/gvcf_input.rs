@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// `ref.fa` has no index. `sh sheet A B` writes a sheet of `A.g.vcf` and `B.g.vcf`.
-fn project() -> Job {
+pub fn project() -> Job {
     let job = Job::new().args(CALL.split(' '));
     let letters = "GTCATGACACACTGGATCCTAGCAT".repeat(120);
     job.write("ref.fa", format!(">chr1\n{letters}\n>chrX\n{letters}\n"));
@@ -21,14 +21,14 @@ fn project() -> Job {
 }
 
 /// Writes the gVCF of a sample, whose header has this `line`. Its records have spaces for tabs.
-fn write_gvcf(job: &Job, sample: &str, line: &str, records: &[&str]) {
+pub fn write_gvcf(job: &Job, sample: &str, line: &str, records: &[&str]) {
     let columns = format!("#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT {sample}");
     let rest = [&[&*columns], records].concat().join("\n").replace(' ', "\t");
     job.write(&format!("{sample}.g.vcf"), format!("##fileformat=VCFv4.2\n{line}\n{rest}\n"));
 }
 
 /// A block without reads, by which a plain file shows that it is whole.
-const LAST_BLOCK: &str = "chrX 2999 . A <*> . . END=3000 GT:DP 0/0:0";
+pub const LAST_BLOCK: &str = "chrX 2999 . A <*> . . END=3000 GT:DP 0/0:0";
 
 /// Has a sample of each of four callers.
 fn four_callers() -> Job {
@@ -84,7 +84,7 @@ fn four_callers() -> Job {
     job
 }
 
-fn genotypes(job: &Job, output: &str) -> String {
+pub fn genotypes(job: &Job, output: &str) -> String {
     job.sh(&format!(
         "bcftools query -f '%CHROM %POS %REF %ALT %FILTER[ %GT]\\n' {output}/cohort.vcf.gz"
     ))
@@ -105,7 +105,7 @@ fn every_passing_genotype_of_each_caller_is_kept_without_an_index() {
         genotypes(&job, "out"),
         "chr1 3 C T PASS 0/0 0/1 ./. 0/0\n\
          chr1 6 GAC G PASS 0/1 0/0 0/0 1/1\n\
-         chr1 11 A G PASS 0/1 0/0 0/0 ./.\n\
+         chr1 11 A G PASS 0/1 0/0 0/0 0/0\n\
          chr1 2001 G C PASS ./. 1/1 0/0 ./.\n\
          chr1 2003 C A PASS ./. 1/1 0/0 ./.\n\
          chrX 3 C A PASS 0/1 . 0 .\n"
@@ -124,6 +124,63 @@ fn every_passing_genotype_of_each_caller_is_kept_without_an_index() {
     assert_eq!(job.sh("ls ref.*"), "ref.fa\n");
     call(&job, "--serial --output serial");
     job.sh("diff -r -x provenance.json -x checksums.tsv serial out");
+}
+
+#[test]
+fn drawn_people_have_their_own_records_counts_and_pgen_whichever_caller_has_written_them() {
+    const DIALECTS: &str =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/dialects.py");
+    for seed in 1..=3 {
+        let records = Job::new().sh(&format!(
+            "set -e; python3 {DIALECTS} write {seed}
+             logstep call --reference ref.fa --samples sheet.csv --output out --pgen --serial --quiet
+             plink2 --silent --threads 1 --memory 1000 --pgen out/pgen/00000.pgen --pvar out/sites/00000.vcf.gz \\
+                 --psam out/samples.psam --export vcf --out plink
+             python3 {DIALECTS} check {seed}"
+        ));
+        assert!(records.trim().parse::<u32>().unwrap() > 400, "{records}");
+    }
+}
+
+#[test]
+fn plink2_reads_a_fishs_autosomes_and_an_allele_of_any_length() {
+    let (job, letters) = (project(), "GTCATGACACACTGGATCCTAGCAT".repeat(800));
+    let names = Vec::from_iter((1..=26).map(|it| it.to_string()).chain(["X".into()]));
+    job.write("ref.fa", String::from_iter(names.iter().map(|it| format!(">{it}\n{letters}\n"))));
+    let records = names.iter().map(|name| {
+        format!(
+            "{name} 3 . C T . . . GT 0/1\n{name} 5 . {} T . . . GT 0/1\n{name} 17006 . N <*> . . END=20000 GT:DP 0/0:9",
+            &letters[4..17_006]
+        )
+    });
+    let records = Vec::from_iter(records);
+    write_gvcf(&job, "S", "##", &Vec::from_iter(records.iter().map(|it| &**it)));
+    job.write("sheet.csv", "patient,sex,sample,gvcf\nS,XX,S,S.g.vcf\n");
+    job.run("--serial --pgen").assert_success();
+    let found = job.sh(
+        "plink2 --silent --threads 1 --memory 1000 --pgen out/pgen/00000.pgen --pvar out/sites/00000.vcf.gz \\
+             --psam out/samples.psam --freq cols=chrom,altfreq --out own && sed 1d own.afreq | cut -f 1,3",
+    );
+    assert_eq!(found, String::from_iter(names.iter().map(|it| format!("{it}\t0.5\n").repeat(2))));
+}
+
+#[test]
+fn a_deep_amplicon_keeps_its_counts_or_else_their_shares() {
+    let job = project();
+    let records = [
+        "chr1 3 . C T . . . GT:AD:DP 0/1:140000,70000:210000",
+        "chr1 4 . A T . . . GT:AD:DP 0/1:6000000,2000000:8000000",
+        "chr1 5 . T <*> . . END=3000 GT:MIN_DP 0/0:90000",
+        LAST_BLOCK,
+    ];
+    write_gvcf(&job, "A", "##", &records);
+    write_gvcf(&job, "B", "##", &["chr1 6 . G T . . . GT 0/1", LAST_BLOCK]);
+    job.sh("sh sheet A B");
+    call(&job, "--serial --output out");
+    assert_eq!(
+        job.sh("bcftools query -s A -f '[%AD:%DP ]' out/cohort.vcf.gz"),
+        "140000,70000:210000 3000000,1000000:4000000 90000,0:90000 "
+    );
 }
 
 #[test]
@@ -342,6 +399,18 @@ fn the_cohort_weighs_the_weak_calls_of_our_own_gvcfs_as_it_does_their_reads() {
         assert!(of_reads.len() > 1000 && 500 * extra.len() < of_reads.len(), "{extra:?}");
         assert!(20 * lost < of_reads.len(), "{lost} are lost");
     }
+}
+
+#[test]
+fn our_own_gvcfs_tell_of_their_depths_through_gvcf_from_as_through_the_sheet() {
+    let job = our_own("--patients 2 --genome-size 100k --depth 20");
+    call(&job, "--serial --output named");
+    job.sh("logstep call --reference ref.fa --samples sim/samples.csv --output copied \\
+             --each 'x=cp reads/samples/{sample}.g.vcf.gz {out}/' --gvcf-from x");
+    let [named, copied] =
+        ["named", "copied"].map(|it| job.sh(&format!("zgrep -v '^#' {it}/cohort.vcf.gz")));
+    assert!(named.contains(";RD="), "{named}");
+    assert_eq!(copied, named);
 }
 
 #[test]

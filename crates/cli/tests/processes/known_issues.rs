@@ -4,6 +4,7 @@
 //! gives. So once its bug is mended it fails the suite, until it is moved among the other tests.
 
 mod ending;
+mod gvcfs;
 mod hosts;
 mod inputs;
 mod links;

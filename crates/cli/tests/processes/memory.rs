@@ -449,6 +449,25 @@ fn the_headers_and_indexes_of_a_reference_of_very_many_contigs() {
 }
 
 #[test]
+fn a_gvcf_of_very_many_scaffolds() {
+    let call = "logstep call --reference ref.fa --samples sheet.csv";
+    let job = Job::new().args(call.split(' ')).answered_by("zgrep -vc '^#' cohort.vcf.gz");
+    job.write("sheet.csv", "patient,sample,gvcf\np,s,s.g.vcf.gz\n");
+    job.sh(
+        r#"set -e; echo 200000 >expected
+        awk 'BEGIN { for (n = 0; n < 200000; n++) print ">s" n "\nGTCATGACACACTGGATCCTAGCAT" }' >ref.fa
+        logstep index --no-minibwa ref.fa
+        awk 'BEGIN {
+            print "@@fileformat=VCFv4.2\n@CHROM POS ID REF ALT QUAL FILTER INFO FORMAT s"
+            for (n = 0; n < 200000; n++) {
+                print "s" n, "1 . G A . . . GT:GQ 0/1:50"
+                for (at = 2; at < 25; at += 2) print "s" n, at, ". N <*> . . END=" at + 1, "GT:GQ 0/0:" at
+            } }' | tr ' @' '\t#' | gzip -1 >s.g.vcf.gz"#,
+    );
+    assert_fits(&job, "--nodes 1 --threads 1");
+}
+
+#[test]
 fn a_cram_of_one_deep_region_with_which_every_idle_thread_would_help() {
     let call = "logstep call --reference ref.fa --samples samples.csv --cram";
     let job = Job::new().args(call.split(' ')).answered_by("cat samples/*.cram | md5sum");

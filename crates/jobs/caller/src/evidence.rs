@@ -25,7 +25,9 @@ pub use self::{
     findings::Findings,
     observation::{Locus, NOT_PLAIN, Observation, Plain},
     site::{Phase, Sighting, Site, Support, are_unanimous, genotype_index, genotypes},
-    stated::{Band, Changes, DECIBELS_A_READ, PROBES, Stated, Statement},
+    stated::{
+        Band, Changes, DECIBELS_A_READ, MOST_STATED_READS, OVERHANG, PROBES, Stated, Statement,
+    },
     thinning::Thinning,
     weight::{Weight, in_16_bits},
 };
@@ -54,7 +56,7 @@ pub struct Evidence {
     pub breakpoints: Vec<Breakpoint>,
     /// Whether it lies in an array of satellite. Its reads then give a depth, and show no allele.
     pub is_in_array: bool,
-    /// It has one if it comes from a gVCF. It then has nothing else but sites, and the depths that follow from this.
+    /// It has one if it comes from a gVCF. It then has only sites, contested stretches, and the depths that follow from this.
     pub statement: Option<Statement>,
 }
 

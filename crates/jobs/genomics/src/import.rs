@@ -2,32 +2,41 @@
 //!
 //! The file is read once, from end to end, and idle threads parse each [`batch`] of its lines. Its [`header`] must fit the reference. Each [`record`] says something of a
 //! stretch of positions, and may have [`sites`], whose alleles are taken apart into [`atoms`]. Both are gathered by
-//! [`windows`]. Its [`ending`] may show that it is cut short. See `journal/gvcf-input.md`.
+//! [`windows`], where its [`deletions`] are allowed for. Its [`ending`] may show that it is cut short. See `journal/gvcf-input.md`.
 
 mod atoms;
 mod batch;
+mod contigs;
+mod deletions;
 mod ending;
 mod header;
 mod lines;
+mod phase;
 mod record;
 mod sites;
 #[cfg(test)]
 mod tests;
+mod typing;
+mod window;
 mod windows;
 
-use std::{collections::HashMap, io::BufRead, ops::Range};
+use std::{io::BufRead, ops::Range};
 
-use anyhow::{Context, Result, bail, ensure};
-use logstep_align::{Contig, Genome};
+use anyhow::{Context, Result, ensure};
+use logstep_align::Genome;
 
 use self::{
     batch::{Batch, Block},
+    contigs::Contigs,
+    deletions::Deletions,
     lines::Lines,
+    phase::PhaseSets,
     record::{Layout, Record},
+    typing::{Typing, Typings},
     windows::Windows,
 };
 pub use self::{ending::Ending, header::Header};
-use crate::{crew::Crew, index::Dictionary, pipeline};
+use crate::{crew::Crew, evidence::Changes, index::Dictionary, pipeline, spool::Spool};
 
 /// The FILTER of those records of logstep's own gVCFs that are left to the cohort's model, as reads are.
 pub const WEAK: &str = "Weak";
@@ -42,12 +51,15 @@ const OTHER_REFERENCE: &str =
 /// The records of one file, as they come.
 struct Importer<'a, F> {
     genome: &'a Genome,
-    /// The contigs that have had no record yet.
-    unseen: HashMap<&'a [u8], Contig<'a>>,
+    contigs: Contigs<'a>,
+    /// By their numbers, whether they have had a record.
+    are_seen: Vec<bool>,
     /// The name and the positions of the last record's.
     contig: (&'a [u8], Range<u64>),
+    phase_sets: PhaseSets,
     layout: Layout,
-    windows: Windows<F>,
+    windows: Windows<'a, F>,
+    typings: Typings,
     has_blocks: bool,
     ending: Ending,
     /// Whether logstep has written it.
@@ -58,22 +70,26 @@ struct Importer<'a, F> {
 
 /// Gives `take` the number and the encoded evidence of each window that the gVCF in `text` says anything of. They
 /// ascend, apart from those at the ends of contigs, unless the file has its contigs in another order. Helpers come while the
-/// `crew` has fewer than so many `threads`.
+/// `crew` has fewer than so many `threads`. The `spool` is for the windows that must wait.
 pub fn read(
     text: impl BufRead + Send,
     (genome, dictionary): (&Genome, &Dictionary),
     (crew, threads): (&Crew, usize),
+    spool: Spool,
     take: impl FnMut(u32, &[u8]) -> Result<()> + Send,
 ) -> Result<(Header, Ending)> {
-    let mut lines = Lines::new(text);
-    let header = Header::read(&mut lines, genome, dictionary)?;
+    let (mut lines, contigs) = (Lines::new(text), Contigs::new(genome));
+    let header = Header::read(&mut lines, &contigs, dictionary)?;
     let is_own = header.source.starts_with("logstep");
     let mut importer = Importer {
         genome,
-        unseen: genome.contigs().map(|it| (it.name, it)).collect(),
+        contigs,
+        are_seen: vec![false; genome.contigs().len()],
         contig: (&[], 0..0),
+        phase_sets: PhaseSets::default(),
         layout: Layout::default(),
-        windows: Windows::new(take),
+        windows: Windows::new(take, Deletions::new(genome, is_own), spool),
+        typings: Typings::default(),
         has_blocks: false,
         ending: Ending { rest: 0..0, depth: None, contigs: Vec::new() },
         is_own,
@@ -90,6 +106,7 @@ pub fn read(
     };
     let batches = std::iter::from_fn(|| lines.next_batch().transpose());
     pipeline::run(crew, threads, batches, |text| Ok(Batch::parse(text, is_own)), add)?;
+    importer.typings.check()?;
     ensure!(
         importer.has_blocks,
         "it has no reference blocks, so it does not tell where the sample is 0/0 and where it has no data. Give the \
@@ -118,12 +135,31 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
             }
             self.enter(record.contig)?;
         }
-        if record.is_block() {
-            return self.add_block(&Block::of(&record, self.is_own)?);
+        if record.is_blank {
+            return Ok(());
         }
-        self.advance_to(&record.span)?;
-        self.ending.depth = None;
-        sites::add(&record, self.is_own, (self.genome, self.contig.1.clone()), &mut self.windows)
+        if !record.is_block() {
+            self.advance_to(&record.span)?;
+            self.ending.depth = None;
+            return self.add_variant(&record);
+        }
+        self.add_block(&Block::of(&record, self.is_own)?)?;
+        let Some((withheld, stretch)) = record.withheld().filter(|_| self.is_own) else {
+            return Ok(());
+        };
+        let origin = self.contig.1.start;
+        self.windows
+            .contest(origin + record.span.start, origin + stretch.start..origin + stretch.end);
+        self.add_variant(&withheld)
+    }
+
+    fn add_variant(&mut self, record: &Record) -> Result<()> {
+        let genotype = record
+            .genotype()?
+            .context("it has no GT: give a file in which genotypes have been called")?;
+        self.typings.variants[record.typing(Some(genotype)) as usize] += 1;
+        let contig = (self.genome, self.contig.1.clone());
+        sites::add((record, genotype), self.is_own, contig, &mut self.phase_sets, &mut self.windows)
     }
 
     #[inline]
@@ -131,6 +167,10 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
         let span = self.advance_to(&block.span)?;
         self.has_blocks |= block.is_only_in_a_gvcf;
         self.ending.depth = Some(block.cover.band.depth);
+        self.typings.blocks[block.typing as usize] += 1;
+        if block.typing == Typing::Polyploid {
+            self.windows.count(span.start, Changes { unnamed: 1, ..Changes::default() });
+        }
         self.windows.cover(span, block.cover);
         Ok(())
     }
@@ -162,12 +202,14 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
 
     fn enter(&mut self, name: &[u8]) -> Result<()> {
         let shown = String::from_utf8_lossy(&name[..name.len().min(100)]);
-        let Some(contig) = self.unseen.remove(name) else {
-            if self.genome.contigs().any(|it| it.name == name) {
-                bail!("{shown} comes a second time: sort the file, as `bcftools sort` does");
-            }
-            bail!("the reference has no contig {shown}: {OTHER_REFERENCE}");
-        };
+        let contig = self.contigs.find(name);
+        let contig = contig
+            .with_context(|| format!("the reference has no contig {shown}: {OTHER_REFERENCE}"))?;
+        ensure!(
+            !std::mem::replace(&mut self.are_seen[contig.number], true),
+            "{shown} comes a second time: sort the file, as `bcftools sort` does"
+        );
+        self.phase_sets = PhaseSets::default();
         self.windows.enter(contig.span.clone())?;
         self.ending.contigs.push(contig.number);
         self.ending.rest = contig.span.clone();

@@ -10,8 +10,8 @@ use logstep_align::Simd;
 use smallvec::SmallVec;
 
 use super::{
-    Breakpoint, Evidence, Phase, Site, Stray, StrayGap, Support, genotypes, site::Alleles,
-    thinning::Level,
+    Breakpoint, Evidence, MOST_STATED_READS, Phase, Site, Stray, StrayGap, Support, genotypes,
+    site::Alleles, thinning::Level,
 };
 use crate::{
     allele::{self, Allele, BASES, Kind},
@@ -26,10 +26,6 @@ impl Evidence {
         bytes.clear();
         let mut out = Writer::new(bytes);
         out.number(self.arrivals, 6);
-        if let Some(statement) = &self.statement {
-            stated::write(&mut out, self, statement);
-            return out.finish();
-        }
         if !self.contested.is_empty() {
             out.number(CONTESTED, 1);
             write_list(
@@ -38,6 +34,10 @@ impl Evidence {
                 |it| it.start,
                 |out, it| out.number(it.len() as u32, 8),
             );
+        }
+        if let Some(statement) = &self.statement {
+            stated::write(&mut out, self, statement);
+            return out.finish();
         }
         write_levels(&mut out, &self.thinning.0);
         write_list(&mut out, &self.sites, |site| site.offset, write_site);
@@ -157,17 +157,16 @@ impl Evidence {
         self.contested.clear();
         if layout == Layout::Current {
             let mut ahead = bits.clone();
-            match ahead.number(1)? {
-                mark @ (stated::MARK | stated::MARK_WITH_DEPTHS) => {
-                    return stated::read_head(&mut ahead, mark, self).map(|()| ahead);
-                }
-                CONTESTED => {
-                    bits = ahead;
-                    read_list(&mut bits, &mut self.contested, |bits, start| {
-                        Ok(start..start.saturating_add(bits.number(8)?).min(WINDOW as u32))
-                    })?;
-                }
-                _ => {}
+            let mut mark = ahead.number(1)?;
+            if mark == CONTESTED {
+                read_list(&mut ahead, &mut self.contested, |bits, start| {
+                    Ok(start..start.saturating_add(bits.number(8)?).min(WINDOW as u32))
+                })?;
+                bits = ahead.clone();
+                mark = ahead.number(1)?;
+            }
+            if let stated::MARK | stated::MARK_WITH_DEPTHS = mark {
+                return stated::read_head(&mut ahead, mark, self).map(|()| ahead);
             }
             read_levels(&mut bits, &mut self.thinning.0)?;
         }
@@ -177,7 +176,7 @@ impl Evidence {
     }
 }
 
-/// It comes before the number of levels, and is followed by the contested stretches, if there are any.
+/// It comes before the number of levels or a gVCF's mark, and is followed by the contested stretches, if there are any.
 const CONTESTED: u32 = stated::MARK_WITH_DEPTHS + 1;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -185,6 +184,8 @@ enum Layout {
     /// Without the levels of thinning, and without a site's `is_lopsided`.
     Format1,
     Current,
+    /// The same, with a gVCF's larger counts of reads.
+    Stated,
 }
 
 /// The size of the usual gap between `count` items of a window, as a power of 2.
@@ -309,21 +310,23 @@ fn write_site(out: &mut Writer, site: &Site) {
 
 fn read_site(bits: &mut Reader, offset: u32, layout: Layout) -> Result<Site> {
     let kind = if bits.fixed(1)? == 0 { Kind::Snp } else { Kind::Indel };
-    let is_lopsided = layout == Layout::Current && bits.flag()?;
+    let is_lopsided = layout != Layout::Format1 && bits.flag()?;
     let mut alleles = Alleles::from_iter([(Allele::Reference, Support::default())]);
     for _ in 0..bits.number(1)? {
         alleles.push((read_allele(bits)?, Support::default()));
     }
     // No count is this large unless the bytes are damaged, and then it must not overflow.
     let count = |bits: &mut Reader, order| bits.number(order).map(|count| count.min(0xffff));
+    let most_reads = if layout == Layout::Stated { MOST_STATED_READS } else { 0xffff };
+    let reads = |bits: &mut Reader| bits.number(0).map(|reads| reads.min(most_reads));
     for (_, support) in &mut alleles {
         (support.forward, support.reverse) = (count(bits, 3)?, count(bits, 3)?);
-        support.reads = support.known() + count(bits, 0)?;
+        support.reads = support.known() + reads(bits)?;
         support.mapq_squares =
             (support.known() * BEST_MAPQ_SQUARED).saturating_sub(bits.number(0)?);
     }
     let mut site = Site { is_lopsided, ..Site::new(offset, kind, alleles, SmallVec::new()) };
-    site.depth = site.depth.saturating_add(count(bits, 0)?);
+    site.depth = site.depth.saturating_add(reads(bits)?);
     for _ in genotypes(site.alleles.len() + 1) {
         site.likelihoods.push(count(bits, 8)? as u16);
     }

@@ -234,7 +234,8 @@ impl Evidence {
 
     fn depths(&self, offset: u32, locus: &Locus) -> Plain {
         if let Some(statement) = &self.statement {
-            return Plain { band: Some(statement.band_at(offset)), ..Plain::of_depth(0) };
+            let deleted = locus.alleles.iter().map(Allele::deleted).max().unwrap_or(0);
+            return Plain { band: Some(statement.band_at(offset, deleted)), ..Plain::of_depth(0) };
         }
         if self.is_in_array {
             return Plain::of_depth(0);

@@ -3,7 +3,7 @@
 //! Such a window has no reads to weigh. Its sites each have a [`Stated`] genotype, unless logstep's own gVCF has left
 //! that to the cohort. Its [`Band`]s answer for every other position.
 
-use std::ops::AddAssign;
+use std::{cmp, ops::AddAssign};
 
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
@@ -22,10 +22,10 @@ pub struct Stated {
 }
 
 /// What it says of positions where the sample has no variant.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Band {
     /// It is 0 if the file gives none.
-    pub depth: u16,
+    pub depth: u32,
     /// That of the reference's genotype, if it has that.
     pub quality: Option<u8>,
     pub is_haploid: bool,
@@ -38,7 +38,7 @@ pub struct Changes {
     pub split: u32,
     /// With `*`, which counts as the reference's allele.
     pub spanned: u32,
-    /// With an allele that is lost: a symbolic or unknown one, or a third one at a position.
+    /// With an allele that is lost: a symbolic or unknown one, a third one at a position, or one of a polyploid genotype.
     pub unnamed: u32,
 }
 
@@ -47,6 +47,9 @@ pub struct Changes {
 pub struct Statement {
     /// Each with the offset at which it starts. Those ascend from 0.
     pub bands: Vec<(u32, Band)>,
+    /// The same for the next [`OVERHANG`] positions of its last contig, counted from the window's end. Only those are listed
+    /// that are less sure than all before, from its own last band on.
+    pub beyond: Vec<(u32, Band)>,
     pub changes: Changes,
     /// The reads before thinning at evenly spaced positions, if logstep's own gVCF has given them. The window's
     /// [`thinning`](Evidence::thinning) is then known too.
@@ -55,6 +58,12 @@ pub struct Statement {
 
 /// The depth along a window is judged by so many of its positions.
 pub const PROBES: usize = 16;
+
+/// A sample that lacks a deletion is as sure of that as of the deleted bases, of which the first so many count.
+pub const OVERHANG: u32 = 64;
+
+/// The most reads that a gVCF's record keeps. A thousand times as many fit in 32 bits.
+pub const MOST_STATED_READS: u32 = 4_000_000;
 
 /// More decibels than the prior of any allele is against it.
 const BEYOND_DOUBT: u32 = 10_000;
@@ -76,13 +85,18 @@ impl Stated {
 }
 
 impl Band {
+    /// Bands compare by this.
+    pub fn sureness(&self) -> (Option<u8>, u32) {
+        (self.quality, self.depth)
+    }
+
     /// What it says of any locus. `GQ` is the least that speaks against any other genotype.
     pub(super) fn observe(self) -> Observation {
         let Self { depth, quality, is_haploid } = self;
-        let reads = if quality.is_some() { depth.into() } else { 0 };
+        let reads = if quality.is_some() { depth } else { 0 };
         let against = quality.unwrap_or(0);
         Observation {
-            depth: depth.into(),
+            depth,
             alleles: smallvec![(0, Support { reads, ..Support::default() })],
             likelihoods: smallvec![0, against.into(), against.into()],
             phase: None,
@@ -94,15 +108,21 @@ impl Band {
     fn likely_depth(self) -> u16 {
         match self.depth {
             0 => self.quality.map_or(0, |it| it.div_ceil(DECIBELS_A_READ).into()),
-            depth => depth,
+            depth => depth.min(u16::MAX.into()) as u16,
         }
     }
 }
 
 impl Statement {
-    pub(super) fn band_at(&self, offset: u32) -> Band {
-        let earlier = &self.bands[..self.bands.partition_point(|it| it.0 <= offset)];
-        earlier.last().map(|it| it.1).unwrap_or_default()
+    /// The least sure band of the position at `offset`, and of so many after it as an allele there has `deleted`.
+    pub(super) fn band_at(&self, offset: u32, deleted: usize) -> Band {
+        let (earlier, later) = self.bands.split_at(self.bands.partition_point(|it| it.0 <= offset));
+        let own = earlier.last().map(|it| it.1).unwrap_or_default();
+        let last = offset + deleted.min(OVERHANG as usize) as u32;
+        let beyond = self.beyond.iter().map(|&(start, band)| (WINDOW as u32 + start, band));
+        let others = later.iter().copied().chain(beyond).take_while(|it| it.0 <= last);
+        let least = others.fold(own, |least, it| cmp::min_by_key(least, it.1, Band::sureness));
+        Band { is_haploid: own.is_haploid, ..least }
     }
 
     /// Replaces `depths` with one for each offset.

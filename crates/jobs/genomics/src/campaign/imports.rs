@@ -18,6 +18,7 @@ use crate::{
     index::Dictionary,
     maker,
     sheet::{Lane, Row, Sex, Sheet},
+    spool::Spool,
     study::{Sample, Study},
 };
 
@@ -148,7 +149,9 @@ pub fn read(
     let mut reader = Reader::new(file, bytes)?;
     reader.borrow_from(fastq::source::lender(1, cx));
     let is_plain = reader.format() == Format::Plain;
-    let (header, ending) = import::read(reader.into_stream(), reference, helpers, take_if_needed)?;
+    let spool = Spool::new(cx.scratch_bytes() / 8, cx.scratch_dir());
+    let (header, ending) =
+        import::read(reader.into_stream(), reference, helpers, spool, take_if_needed)?;
     let check =
         |sex| if is_plain { ending.check(&header, sex, reference.0, study) } else { Ok(()) };
     check(sex)?;

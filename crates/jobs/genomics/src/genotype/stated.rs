@@ -8,12 +8,12 @@ pub const KINDS_OF_BLOCK: usize = 1024;
 
 impl Class {
     /// Its genotype, if a gVCF has settled that. It has the ploidy of the sample's sex, unless that would lose an allele
-    /// or make one up.
+    /// or make one up. A woman has none on Y, where her calls come from mismapped reads.
     pub fn stated_call(&self) -> Option<Call> {
-        let stated @ Stated { alleles, is_haploid, quality } = self.reads.stated?;
+        let Stated { alleles, is_haploid, quality } = self.reads.stated?;
         let Some([low, high]) = alleles else { return Some(Call::missing(self.ploidy)) };
         let ploidy = match self.ploidy {
-            Ploidy::Absent if !stated.is_carrier() => return Some(Call::missing(self.ploidy)),
+            Ploidy::Absent => return Some(Call::missing(self.ploidy)),
             Ploidy::Haploid if low == high => Ploidy::Haploid,
             _ if is_haploid => Ploidy::Haploid,
             _ => Ploidy::Diploid,
@@ -23,7 +23,7 @@ impl Class {
 
     /// Whether a gVCF gives it an alternate allele.
     pub fn is_stated_carrier(&self) -> bool {
-        self.reads.stated.is_some_and(|it| it.is_carrier())
+        self.ploidy != Ploidy::Absent && self.reads.stated.is_some_and(|it| it.is_carrier())
     }
 }
 

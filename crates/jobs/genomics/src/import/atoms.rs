@@ -1,13 +1,17 @@
-//! Takes an allele apart into SNPs and at most one indel, each as far left as it can go.
+//! Takes an allele apart into SNPs and indels, by the code that spells the haplotypes of reads.
 //!
-//! So one haplotype gives the same records however its caller has spelt it, and whatever other alleles it came with.
+//! So an allele gives the same records however its caller has padded it, and whatever other alleles it came with.
 
-use std::ops::Range;
+use std::iter;
 
 use logstep_align::Genome;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
-use crate::allele::{self, Allele, Kind};
+use crate::{
+    allele::{self, Allele, Kind},
+    haplotype::Event,
+    pile::Reference,
+};
 
 /// An indel is moved by at most so many bases, as in `bcftools norm`.
 pub const FARTHEST_SHIFT: u64 = 1000;
@@ -18,8 +22,6 @@ pub struct Atom {
     /// In the genome. An indel's is that of its anchor.
     pub position: u64,
     pub allele: Allele,
-    /// The positions that it deletes, before it was moved.
-    pub deleted: Range<u64>,
 }
 
 pub type Atoms = SmallVec<[Atom; 1]>;
@@ -32,75 +34,76 @@ impl Atom {
 
 /// Those that make `alternate` of the `reference` at `start` of a contig that begins at `floor`. Both are in upper case.
 /// There is no answer if it is symbolic, or brings in a letter that is no base.
+///
+/// An allele that `is_own` has been spelt already: its first base is a SNP's, and the rest an indel's.
 pub fn of(
-    (reference, alternate): (&[u8], &[u8]),
+    alleles @ (reference, alternate): (&[u8], &[u8]),
     start: u64,
     (genome, floor): (&Genome, u64),
+    is_own: bool,
 ) -> Option<Atoms> {
     if alternate.is_empty() || !alternate.iter().all(u8::is_ascii_uppercase) {
         return None;
     }
-    // The gap lies after so many bases. At a contig's start there is no base before the first to anchor it.
+    if let (&[old], &[new]) = alleles {
+        let snp = || smallvec![Atom { position: start, allele: Allele::Base(new) }];
+        return if old == new { Some(Atoms::new()) } else { allele::is_base(new).then(snp) };
+    }
+    let room = if is_own { 0 } else { FARTHEST_SHIFT.min(start - floor) };
+    let mut around = Reference::default();
+    around.load(genome, start, -(room as i32)..reference.len() as i32);
+    let records = Event::as_records(&events(alleles, &around)?, &around);
+    let atom = |Event { position, allele }| Atom {
+        position: start.wrapping_add_signed(position.into()),
+        allele,
+    };
+    Some(records.into_iter().map(atom).collect())
+}
+
+/// The same as they lie on the haplotype, if the allele starts at 0 of the reference `around` it.
+pub fn events(
+    alleles @ (reference, alternate): (&[u8], &[u8]),
+    around: &Reference,
+) -> Option<Vec<Event>> {
+    // The very first base is left out of the alignment, since a gap needs an anchor.
+    let (first, haplotype) = (around.span().start, [around.get(i32::MIN..0), alternate].concat());
+    let snp = (first == 0 && reference[0] != alternate[0])
+        .then(|| Event { position: 0, allele: Allele::Base(alternate[0]) });
+    let events = match Event::all(around, first + 1..around.span().end, &haplotype[1..]) {
+        Some(rest) => Vec::from_iter(snp.into_iter().chain(rest)),
+        None => with_one_gap(alleles, usize::from(first == 0)),
+    };
+    let is_known = |it: &Event| match &it.allele {
+        Allele::Base(base) => allele::is_base(*base),
+        indel => indel.inserted().iter().copied().all(allele::is_base),
+    };
+    events.iter().all(is_known).then_some(events)
+}
+
+/// The events of an allele that is too long to align, or touches an `N`. At `least` so many bases lie before its gap.
+fn with_one_gap((reference, alternate): (&[u8], &[u8]), least: usize) -> Vec<Event> {
     let paired = reference.len().min(alternate.len());
-    let before = place_of_gap(reference, alternate, usize::from(start == floor));
     let [deleted, inserted] = [reference, alternate].map(|it| it.len() - paired);
+    // What a gap after each base adds to the mismatches. The first of the best places is taken.
+    let excesses = (0..paired).scan(0, |excess, index| {
+        *excess += isize::from(reference[index] != alternate[index])
+            - isize::from(reference[index + deleted] != alternate[index + inserted]);
+        Some(*excess)
+    });
+    let places = iter::once(0).chain(excesses).enumerate().skip(least);
+    let before = places.min_by_key(|it| it.1).map_or(paired, |it| it.0);
 
-    let (mut atoms, mut floor) = (Atoms::new(), floor);
-    for index in 0..paired {
-        let [old, new] =
-            if index < before { [index; 2] } else { [index + deleted, index + inserted] };
-        if reference[old] != alternate[new] {
-            let position = start + old as u64;
-            atoms.push(Atom { position, allele: Allele::Base(alternate[new]), deleted: 0..0 });
-            // To move the gap past a SNP would make another haplotype.
-            floor = if index < before { position } else { floor };
-        }
-    }
-    let bases = atoms
-        .iter()
-        .filter_map(|it| if let Allele::Base(it) = it.allele { Some(it) } else { None });
-    let inserted = &alternate[before..before + inserted];
-    if !bases.chain(inserted.iter().copied()).all(allele::is_base) {
-        return None;
-    }
-    if reference.len() != alternate.len() {
-        let allele = if deleted > 0 {
-            Allele::Deletion(deleted as u32)
-        } else {
-            Allele::Insertion(inserted.into())
-        };
-        let first = start + before as u64;
-        let mut indel =
-            Atom { position: first - 1, allele, deleted: first..first + deleted as u64 };
-        move_left(&mut indel, genome, floor);
-        atoms.push(indel);
-    }
-    Some(atoms)
-}
-
-/// How many bases lie before the one gap that leaves the fewest mismatches: the most that do, and at least `least`.
-fn place_of_gap(reference: &[u8], alternate: &[u8], least: usize) -> usize {
-    let paired = reference.len().min(alternate.len());
-    let [old, new] = [reference, alternate].map(|it| &it[it.len() - paired..]);
-    let (mut best, mut excess) = ((isize::MAX, paired), 0);
-    for before in 0..=paired {
-        if before >= least && excess <= best.0 {
-            best = (excess, before);
-        }
-        if before < paired {
-            excess += isize::from(reference[before] != alternate[before])
-                - isize::from(old[before] != new[before]);
-        }
-    }
-    best.1
-}
-
-/// Its anchor stays at `floor` or after.
-fn move_left(indel: &mut Atom, genome: &Genome, floor: u64) {
-    let (first, mut bases) = (floor.max(indel.position.saturating_sub(FARTHEST_SHIFT)), Vec::new());
-    genome.fetch(first..indel.deleted.end, &mut bases);
-    // No base matches this, so the indel stops here.
-    bases[0] = 0;
-    let anchor = indel.allele.left_align(&bases, (indel.position - first) as usize);
-    indel.position = first + anchor.unwrap_or(0) as u64;
+    let snp = |old: usize, new: usize| {
+        (reference[old] != alternate[new])
+            .then(|| Event { position: old as i32, allele: Allele::Base(alternate[new]) })
+    };
+    let gap = match (deleted, inserted) {
+        (0, 0) => None,
+        (_, 0) => Some(Allele::Deletion(deleted as u32)),
+        _ => Some(Allele::Insertion(alternate[before..][..inserted].into())),
+    };
+    let mut events = Vec::from_iter((0..before).filter_map(|it| snp(it, it)));
+    events.extend(gap.map(|allele| Event { position: before as i32 - 1, allele }));
+    events.extend((before..paired).filter_map(|it| snp(it + deleted, it + inserted)));
+    events
 }

@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use super::{
     record::{Layout, Record},
-    windows::Cover,
+    typing::Typing,
+    window::Cover,
 };
 
 pub struct Batch {
     text: Vec<u8>,
-    /// Where each line ends, and what it says if it is a sound block.
+    /// Where each line ends, and what it says if it is a sound block and no more.
     lines: Vec<(usize, Option<Block>)>,
 }
 
@@ -19,14 +20,16 @@ pub struct Block {
     pub span: Range<u64>,
     pub cover: Cover,
     pub is_only_in_a_gvcf: bool,
+    pub typing: Typing,
 }
 
 impl Block {
     /// The `record` `is_own` if logstep has written it.
     pub fn of(record: &Record, is_own: bool) -> anyhow::Result<Self> {
         let (span, is_only_in_a_gvcf) = (record.span.clone(), record.is_only_in_a_gvcf());
-        let cover = Cover { band: record.band()?, depth: is_own.then(|| record.depth()).flatten() };
-        Ok(Self { span, cover, is_only_in_a_gvcf })
+        let (genotype, depth) = (record.genotype()?, is_own.then(|| record.depth()).flatten());
+        let cover = Cover { band: record.band(genotype), depth };
+        Ok(Self { span, cover, is_only_in_a_gvcf, typing: record.typing(genotype) })
     }
 }
 
@@ -37,7 +40,9 @@ impl Batch {
         let ends = memchr::memchr_iter(b'\n', &text).map(|it| it + 1).chain(unended);
         let parse = |end| {
             let line = text[std::mem::replace(&mut start, end)..end].trim_ascii_end();
-            let record = Record::parse(line, &mut layout).ok().filter(Record::is_block);
+            let record = Record::parse(line, &mut layout).ok();
+            let record = record.filter(|it| it.is_block() && !it.is_blank);
+            let record = record.filter(|it| !is_own || it.withheld().is_none());
             (end, record.and_then(|it| Block::of(&it, is_own).ok()))
         };
         Self { lines: ends.map(parse).collect(), text }

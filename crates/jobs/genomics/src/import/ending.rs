@@ -20,13 +20,13 @@ pub struct Ending {
     /// The positions of the last record's contig that lie after all records.
     pub(super) rest: Range<u64>,
     /// The last record's, if that is a block.
-    pub(super) depth: Option<u16>,
+    pub(super) depth: Option<u32>,
     /// The numbers of the contigs that have records, in the file's order.
     pub(super) contigs: Vec<usize>,
 }
 
 /// Towards a contig's end, the depth falls to so many reads, and within so many bases of it there may be none.
-const LAST_READS: u16 = 3;
+const LAST_READS: u32 = 3;
 const BARE_END: u64 = 1000;
 
 impl Ending {

@@ -1,15 +1,11 @@
 //! A gVCF's header: whose file it is, of which reference, and from which caller.
 
-use std::{
-    collections::{HashMap, HashSet},
-    io::BufRead,
-};
+use std::{collections::HashSet, io::BufRead};
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_align::{Contig, Genome};
 use logstep_compressed::binary_format;
 
-use super::{Lines, OTHER_REFERENCE};
+use super::{Contigs, Lines, OTHER_REFERENCE};
 use crate::index::Dictionary;
 
 /// What a header says.
@@ -58,7 +54,7 @@ impl Header {
     /// Reads up to the first record. It refuses any contig that is not as the reference has it.
     pub(super) fn read(
         lines: &mut Lines<impl BufRead>,
-        genome: &Genome,
+        contigs: &Contigs,
         dictionary: &Dictionary,
     ) -> Result<Self> {
         if let Some(format) = binary_format(lines.head()?) {
@@ -69,7 +65,6 @@ impl Header {
         ensure!(!head.is_empty(), "it is truncated: it has no text. Copy the file again");
         ensure!(start.starts_with(b"##"), "it is no gVCF: it does not start with ##fileformat=VCF");
 
-        let contigs = HashMap::<_, _>::from_iter(genome.contigs().map(|it| (it.name, it)));
         let (mut caller, mut is_reblocked, mut chosen) = (None, false, None);
         let mut is_joined = false;
         loop {
@@ -88,14 +83,14 @@ impl Header {
                 "line {number}: the header has no line #CHROM before it"
             );
             if let Some(fields) = line.strip_prefix("##contig=<") {
-                check_contig(fields, &contigs, dictionary)
+                check_contig(fields, contigs, dictionary)
                     .with_context(|| format!("line {number}"))?;
                 continue;
             }
             is_reblocked |= REBLOCKED.iter().any(|it| line.starts_with(it));
             is_joined |= JOINED.iter().any(|it| line.starts_with(it));
             caller = caller.into_iter().chain(caller_in(&line)).min();
-            let choices = chosen.into_iter().chain(contigs_chosen_by(&line, &contigs));
+            let choices = chosen.into_iter().chain(contigs_chosen_by(&line, contigs));
             chosen = choices.reduce(|earlier, later| &earlier & &later);
         }
     }
@@ -118,11 +113,11 @@ fn caller_in(line: &str) -> Option<(usize, String)> {
 }
 
 /// The numbers of the `contigs` in the regions of a `command`, unless it has none, or takes some from a file.
-fn contigs_chosen_by(command: &str, contigs: &HashMap<&[u8], Contig>) -> Option<HashSet<usize>> {
+fn contigs_chosen_by(command: &str, contigs: &Contigs) -> Option<HashSet<usize>> {
     let words = command.split([' ', '=', '"', '[', ']', ';']).filter(|it| !it.is_empty());
     let options = words.clone().zip(words.skip(1)).filter(|it| REGION_OPTIONS.contains(&it.0));
     let number = |region: &str| {
-        let named = |name: &str| contigs.get(name.as_bytes());
+        let named = |name: &str| contigs.find(name.as_bytes());
         Some(named(region).or_else(|| named(region.rsplit_once(':')?.0))?.number)
     };
     let numbers = options.flat_map(|it| it.1.split(',')).map(number);
@@ -137,23 +132,20 @@ fn only_sample(columns: &str) -> Result<String> {
     match samples.count() {
         0 => Ok(first.into()),
         more => bail!(
-            "it has {} samples. Give each sample its own gVCF, as its caller wrote it, or as `bcftools +split` does",
+            "it has {} samples. Give each sample its own gVCF, as its caller wrote it. `bcftools +split` will do only if the \
+             file has genotypes, which those of CombineGVCFs and GenomicsDB lack",
             more + 1
         ),
     }
 }
 
 /// A contig that the reference lacks does no harm until it has a record.
-fn check_contig(
-    fields: &str,
-    contigs: &HashMap<&[u8], Contig>,
-    dictionary: &Dictionary,
-) -> Result<()> {
+fn check_contig(fields: &str, contigs: &Contigs, dictionary: &Dictionary) -> Result<()> {
     let field = |key: &str| {
         let mut all = fields.trim_end_matches('>').split(',').filter_map(|it| it.split_once('='));
         all.find(|it| it.0.trim().eq_ignore_ascii_case(key)).map(|it| it.1.trim_matches('"'))
     };
-    let Some((name, contig)) = field("ID").and_then(|it| Some((it, contigs.get(it.as_bytes())?)))
+    let Some((name, contig)) = field("ID").and_then(|it| Some((it, contigs.find(it.as_bytes())?)))
     else {
         return Ok(());
     };

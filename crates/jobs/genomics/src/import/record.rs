@@ -8,13 +8,14 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use smallvec::SmallVec;
 
-use super::{WEAK, windows::Depth};
+use super::{WEAK, typing::Typing, window::Depth};
 use crate::{
-    evidence::{Band, DECIBELS_A_READ},
+    evidence::{Band, DECIBELS_A_READ, MOST_STATED_READS},
     lanes::{self, LANES},
 };
 
 /// One line of a gVCF.
+#[derive(Clone)]
 pub struct Record<'a> {
     pub contig: &'a [u8],
     /// The positions that it speaks of, counted from its contig's 0.
@@ -25,39 +26,83 @@ pub struct Record<'a> {
     filter: &'a [u8],
     info: &'a [u8],
     /// By [`Key`]. One that is missing is empty.
-    values: [&'a [u8]; KEYS.len()],
+    values: [&'a [u8]; KEYS],
+    /// Whether it is only another sample's line of a file that was split. A block of this one may run past it.
+    pub is_blank: bool,
 }
 
 /// The fields of FORMAT that are read.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Key {
     Genotype,
+    Filter,
+    /// A block's, which takes the place of `END`.
+    Length,
     Quality,
+    /// What Strelka and GATK may have instead.
+    OtherQuality,
     Depth,
     LeastDepth,
     AlleleDepths,
     Likelihoods,
     LogLikelihoods,
+    /// The alternate alleles that the next three are over, after the reference's.
+    LocalAlleles,
+    LocalDepths,
+    LocalLikelihoods,
+    LocalLogLikelihoods,
     PhaseSet,
+    /// GATK's phase, and its set.
+    PhysicalGenotype,
+    PhysicalSet,
     Strands,
 }
 
-const KEYS: [&[u8]; 9] = [b"GT", b"GQ", b"DP", b"MIN_DP", b"AD", b"PL", b"GL", b"PS", b"SB"];
+const KEYS: usize = Key::Strands as usize + 1;
 
-/// The last FORMAT, and the place among [`KEYS`] of each of its fields.
+impl Key {
+    fn of(name: &[u8]) -> Option<Self> {
+        Some(match name {
+            b"GT" => Self::Genotype,
+            b"FT" => Self::Filter,
+            b"LEN" => Self::Length,
+            b"GQ" => Self::Quality,
+            b"GQX" | b"RGQ" => Self::OtherQuality,
+            b"DP" => Self::Depth,
+            b"MIN_DP" => Self::LeastDepth,
+            b"AD" => Self::AlleleDepths,
+            b"PL" => Self::Likelihoods,
+            b"GL" => Self::LogLikelihoods,
+            b"LAA" => Self::LocalAlleles,
+            b"LAD" => Self::LocalDepths,
+            b"LPL" => Self::LocalLikelihoods,
+            b"LGL" => Self::LocalLogLikelihoods,
+            b"PS" => Self::PhaseSet,
+            b"PGT" => Self::PhysicalGenotype,
+            b"PID" => Self::PhysicalSet,
+            b"SB" => Self::Strands,
+            _ => return None,
+        })
+    }
+}
+
+/// The last FORMAT, and the key of each of its fields.
 #[derive(Default)]
 pub struct Layout {
     format: Vec<u8>,
-    places: Vec<Option<usize>>,
+    keys: Vec<Option<Key>>,
+    has_length: bool,
 }
 
 /// A record's `GT`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Genotype {
     /// In the order in which they are written. A haploid one has its allele twice.
     pub alleles: [Option<usize>; 2],
     pub is_haploid: bool,
     pub is_phased: bool,
+    /// Its alleles then count as missing.
+    pub is_polyploid: bool,
 }
 
 /// The highest `GQ` that is kept.
@@ -80,29 +125,48 @@ impl<'a> Record<'a> {
             columns;
         let position = integer(position).filter(|&it| it > 0).context("its POS is no position")?;
         ensure!(!reference.is_empty(), "its REF is empty");
+
+        if layout.format != format {
+            layout.format.clear();
+            layout.format.extend(format);
+            layout.keys.clear();
+            layout.keys.extend(format.split(|&it| it == b':').map(Key::of));
+            layout.has_length = layout.keys.contains(&Some(Key::Length));
+        }
+        let mut values = [&line[..0]; KEYS];
+        split_into(sample, b':', |field, text| {
+            if let Some(&Some(key)) = layout.keys.get(field) {
+                values[key as usize] = text;
+            }
+        });
+
         let start = u64::from(position - 1);
-        let end = match field_of(info, b"END=") {
-            Some(end) => integer(end)
+        // Beside `LEN`, `END` is the furthest of all the samples that the file has had.
+        let end = match (values[Key::Length as usize], field_of(info, b"END=")) {
+            (_, Some(end)) if !layout.has_length => integer(end)
                 .filter(|&it| it >= position)
                 .context("its END is no position from POS on")?
                 .into(),
-            None => start + reference.len() as u64,
+            ([] | b"." | b"0", _) => start + reference.len() as u64,
+            (length, _) => start + u64::from(integer(length).context("its LEN is no length")?),
         };
+        let (span, is_blank) =
+            (start..end, layout.has_length && !sample.iter().any(u8::is_ascii_digit));
+        Ok(Self { contig, span, reference, alternates, quality, filter, info, values, is_blank })
+    }
 
-        if layout.format != format {
-            let place = |name| KEYS.iter().position(|&it| it == name);
-            *layout = Layout {
-                format: format.to_vec(),
-                places: format.split(|&it| it == b':').map(place).collect(),
-            };
-        }
-        let mut values = [&line[..0]; KEYS.len()];
-        split_into(sample, b':', |field, text| {
-            if let Some(&Some(place)) = layout.places.get(field) {
-                values[place] = text;
-            }
-        });
-        Ok(Self { contig, span: start..end, reference, alternates, quality, filter, info, values })
+    /// The record that this block of logstep's own gVCF withholds, if any, and the contested stretch around that.
+    pub fn withheld(&self) -> Option<(Self, Range<u64>)> {
+        let field = |start| field_of(self.info, start);
+        let mut borders = field(b"CONTESTED=")?.split(|&it| it == b',').map(integer);
+        let stretch = u64::from(borders.next()??.checked_sub(1)?)..borders.next()??.into();
+        let (reference, alternates) = (field(b"HELD_REF=")?, field(b"HELD_ALT=")?);
+        let mut record = Self { reference, alternates, filter: WEAK.as_bytes(), ..self.clone() };
+        record.values[Key::Genotype as usize] = field(b"HELD_GT=")?;
+        record.values[Key::AlleleDepths as usize] = field(b"HELD_AD=")?;
+        record.values[Key::Likelihoods as usize] = field(b"HELD_PL=")?;
+        record.values[Key::Strands as usize] = field(b"HELD_SB=")?;
+        (!reference.is_empty()).then_some((record, stretch))
     }
 
     /// Whether it names no alternate allele.
@@ -122,7 +186,12 @@ impl<'a> Record<'a> {
     }
 
     pub fn passes(&self) -> bool {
-        matches!(self.filter, b"PASS" | b".")
+        matches!(self.filter, b"PASS" | b".") && self.passes_for_its_sample()
+    }
+
+    /// A file that was split has FILTER of all its samples, and `FT` of this one.
+    fn passes_for_its_sample(&self) -> bool {
+        matches!(self.values[Key::Filter as usize], [] | b"PASS" | b".")
     }
 
     /// Whether it has the FILTER [`WEAK`], and no other.
@@ -151,20 +220,14 @@ impl<'a> Record<'a> {
 
     /// DeepVariant has this FILTER for a site that it takes for the reference.
     pub fn is_reference_call(&self) -> bool {
-        self.filter == b"RefCall"
+        self.filter == b"RefCall" && self.passes_for_its_sample()
     }
 
     /// There is none if it has no such field.
     pub fn genotype(&self) -> Result<Option<Genotype>> {
         let text = match self.values[Key::Genotype as usize] {
             [] => return Ok(None),
-            b"0/0" => {
-                return Ok(Some(Genotype {
-                    alleles: [Some(0); 2],
-                    is_haploid: false,
-                    is_phased: false,
-                }));
-            }
+            b"0/0" => return Ok(Some(Genotype { alleles: [Some(0); 2], ..Genotype::default() })),
             // Since VCF 4.4, the first allele may have a phase of its own.
             [b'/' | b'|', text @ ..] | text => text,
         };
@@ -174,36 +237,75 @@ impl<'a> Record<'a> {
         };
         let mut alleles = text.split(|it| b"/|".contains(it)).map(allele);
         let (first, second) = (alleles.next().transpose()?.flatten(), alleles.next().transpose()?);
-        ensure!(
-            alleles.next().is_none(),
-            "its GT has more than two alleles: call the sample with a ploidy of 1 or 2"
-        );
+        if alleles.next().transpose()?.is_some() {
+            return Ok(Some(Genotype { is_polyploid: true, ..Genotype::default() }));
+        }
         let (is_haploid, is_phased) = (second.is_none(), text.contains(&b'|'));
-        Ok(Some(Genotype { alleles: [first, second.unwrap_or(first)], is_haploid, is_phased }))
+        let alleles = [first, second.unwrap_or(first)];
+        Ok(Some(Genotype { alleles, is_haploid, is_phased, is_polyploid: false }))
     }
 
-    /// What it says as a block. Callers write `0/0` where they have no reads too, with a depth or a quality of 0.
-    pub fn band(&self) -> Result<Band> {
-        let genotype = self.genotype()?;
+    /// The alleles of its `genotype` in the order of their phase set, and that set's name, if it has one.
+    pub fn phase(&self, genotype: Genotype) -> Option<([Option<usize>; 2], &'a [u8])> {
+        let given =
+            |key: Key| Some(self.values[key as usize]).filter(|&it| !matches!(it, [] | b"."));
+        // `PGT` says only which chromosome has the reference's allele. `PID` is a position, and then that record's alleles.
+        let physical = || {
+            let ([Some(0), other] | [other, Some(0)]) = genotype.alleles else { return None };
+            let alleles = match given(Key::PhysicalGenotype)? {
+                b"0|1" => [Some(0), other],
+                b"1|0" => [other, Some(0)],
+                _ => return None,
+            };
+            Some((alleles, given(Key::PhysicalSet)?.split(|&it| it == b'_').next()?))
+        };
+        match (genotype.is_phased, given(Key::PhaseSet)) {
+            (true, Some(set)) => Some((genotype.alleles, set)),
+            // All phased genotypes that name no set are of one.
+            (true, None) if given(Key::PhysicalSet).is_none() => Some((genotype.alleles, b"")),
+            _ => physical(),
+        }
+    }
+
+    /// What its `genotype` is worth. A block that has no such field is the reference's.
+    #[inline]
+    pub fn typing(&self, genotype: Option<Genotype>) -> Typing {
+        match genotype {
+            Some(Genotype { is_polyploid: true, .. }) => Typing::Polyploid,
+            Some(Genotype { alleles: [None, None], .. }) => {
+                let depths = [Key::Depth, Key::LeastDepth, Key::AlleleDepths, Key::LocalDepths];
+                let has_reads = depths.into_iter().flat_map(|it| self.numbers(it)).any(|it| it > 0);
+                if has_reads && self.passes() { Typing::Untyped } else { Typing::Bare }
+            }
+            _ => Typing::Typed,
+        }
+    }
+
+    /// What it says as a block, given its `genotype`. Callers write `0/0` where they have no reads too, with a depth or a quality of 0.
+    pub fn band(&self, genotype: Option<Genotype>) -> Band {
         let depth = self.number(Key::LeastDepth).or_else(|| self.number(Key::Depth));
         let quality =
             self.genotype_quality().unwrap_or_else(|| quality_of_reads(depth.unwrap_or(0)));
         let is_called = genotype.is_none_or(|it| it.alleles == [Some(0); 2]) && self.passes();
-        Ok(Band {
-            depth: in_16_bits(depth.unwrap_or(0)),
+        Band {
+            depth: depth.unwrap_or(0).min(MOST_STATED_READS),
             quality: (is_called && quality > 0 && depth != Some(0)).then_some(quality),
             is_haploid: genotype.is_some_and(|it| it.is_haploid),
-        })
+        }
     }
 
     /// Its `GQ`, or else the lead of its best likelihood.
     pub fn genotype_quality(&self) -> Option<u8> {
         let of_likelihoods = || {
             let mut all = self.likelihoods();
+            if all.is_empty() {
+                all = self.local_likelihoods();
+            }
             all.sort_unstable();
             Some(u32::from(all.get(1)? - all[0]))
         };
-        self.number(Key::Quality).or_else(of_likelihoods).map(|it| it.min(BEST_QUALITY) as u8)
+        let given = self.number(Key::Quality).or_else(|| self.number(Key::OtherQuality));
+        given.or_else(of_likelihoods).map(|it| it.min(BEST_QUALITY) as u8)
     }
 
     /// Its `QUAL`, as if that were a genotype's.
@@ -213,11 +315,20 @@ impl<'a> Record<'a> {
 
     /// Its `PL`, or else its `GL` in the same units. It is empty if it has neither in full.
     pub fn likelihoods(&self) -> SmallVec<[u16; 10]> {
-        let phred = self.numbers(Key::Likelihoods);
+        self.in_decibels(Key::Likelihoods, Key::LogLikelihoods)
+    }
+
+    /// The same over its [local alleles](Key::LocalAlleles).
+    pub fn local_likelihoods(&self) -> SmallVec<[u16; 10]> {
+        self.in_decibels(Key::LocalLikelihoods, Key::LocalLogLikelihoods)
+    }
+
+    fn in_decibels(&self, phred: Key, logarithms: Key) -> SmallVec<[u16; 10]> {
+        let phred = self.numbers(phred);
         if !phred.is_empty() {
             return phred.into_iter().map(in_16_bits).collect();
         }
-        let logarithms = self.values[Key::LogLikelihoods as usize].split(|&it| it == b',');
+        let logarithms = self.values[logarithms as usize].split(|&it| it == b',');
         let phred = logarithms.map(|it| decimal(it).map(|it| (-10.0 * it).round() as u16));
         phred.collect::<Option<_>>().unwrap_or_default()
     }
@@ -272,7 +383,7 @@ fn split_into<'a>(text: &'a [u8], separator: u8, mut take: impl FnMut(usize, &'a
 }
 
 #[inline]
-fn integer(text: &[u8]) -> Option<u32> {
+pub fn integer(text: &[u8]) -> Option<u32> {
     let add =
         |sum: u64, digit: &u8| digit.is_ascii_digit().then(|| sum * 10 + u64::from(digit - b'0'));
     (1..=10).contains(&text.len()).then(|| text.iter().try_fold(0, add))??.try_into().ok()

@@ -5,19 +5,22 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use logstep_align::Genome;
 use smallvec::{SmallVec, smallvec};
 
 use super::{
     OTHER_REFERENCE, Windows,
     atoms::{self, Atom, Atoms},
+    phase::{self, PhaseSets},
     record::{Genotype, Key, Record, in_16_bits, quality_of_reads, stands_for_any_allele},
-    windows::Cover,
+    window::Cover,
 };
 use crate::{
     allele::{self, Allele, Kind},
-    evidence::{Band, Changes, Phase, Site, Stated, Support, genotype_index, genotypes},
+    evidence::{
+        Band, Changes, MOST_STATED_READS, Phase, Site, Stated, Support, genotype_index, genotypes,
+    },
 };
 
 /// Of a record with more alleles, only those of its genotype are kept. Its likelihoods grow with their square.
@@ -41,14 +44,21 @@ struct Reading {
     is_haploid: bool,
     quality: u8,
     depth: u32,
-    /// One for each allele, or none.
-    reads: SmallVec<[u32; 10]>,
-    /// One for each diploid genotype or, if it is haploid, for each allele. Or none.
-    likelihoods: SmallVec<[u16; 10]>,
+    /// One for each of its alleles.
+    reads: Field<u32>,
+    /// One for each diploid genotype of its alleles or, if it is haploid, for each of those.
+    likelihoods: Field<u16>,
     /// The position in the genome that names its phase set.
     phase_set: Option<i64>,
     /// Only logstep's own records have them.
     figures: Option<Figures>,
+}
+
+/// The values of a field, and the numbers of the alleles that they are over: all, the local ones, or none.
+#[derive(Default)]
+struct Field<T> {
+    alleles: SmallVec<[usize; 4]>,
+    values: SmallVec<[T; 10]>,
 }
 
 /// What the cohort's model and filters need to know of a record's reads.
@@ -61,23 +71,25 @@ struct Figures {
     is_weak: bool,
 }
 
-/// Gives `windows` all that a `record` of a `contig` says. It `is_own` if logstep has written it.
+/// Gives `windows` all that a `record` of a `contig` says, which has these `phase_sets`. It `is_own` if logstep has written it.
 pub fn add<F: FnMut(u32, &[u8]) -> Result<()>>(
-    record: &Record,
+    (record, genotype): (&Record, Genotype),
     is_own: bool,
     (genome, contig): (&Genome, Range<u64>),
+    phase_sets: &mut PhaseSets,
     windows: &mut Windows<F>,
 ) -> Result<()> {
     let span = contig.start + record.span.start..contig.start + record.span.end;
     let reference = record.reference.to_ascii_uppercase();
     check_reference(&reference, genome, span.start..contig.end)?;
-    let genotype = record
-        .genotype()?
-        .context("it has no GT: give a file in which genotypes have been called")?;
     let alleles = record.alleles();
     ensure!(
         genotype.alleles.iter().flatten().all(|&it| it < alleles.len()),
         "its GT has an allele that its ALT lacks"
+    );
+    ensure!(
+        record.numbers(Key::LocalAlleles).iter().all(|&it| (it as usize) < alleles.len()),
+        "its LAA has an allele that its ALT lacks"
     );
     let meaning = |(number, &allele): (usize, &&[u8])| {
         let is_kept = alleles.len() <= MOST_ALLELES || genotype.alleles.contains(&Some(number));
@@ -89,24 +101,26 @@ pub fn add<F: FnMut(u32, &[u8]) -> Result<()>>(
                 (&reference, &allele.to_ascii_uppercase()),
                 span.start,
                 (genome, contig.start),
+                is_own,
             )
             .map_or(Meaning::Unnamed, Meaning::Named),
         }
     };
     let meanings = alleles.iter().enumerate().map(meaning).collect();
     let figures = is_own.then(|| Figures::of(record)).flatten();
-    let (reading, changes) = Reading::new(record, genotype, meanings, figures, &contig);
+    let (alleles, set) = record.phase(genotype).unzip();
+    let genotype = Genotype { alleles: alleles.unwrap_or(genotype.alleles), ..genotype };
+    let set = set.map(|name| phase_sets.position_of(name, record.span.start));
+    let (reading, changes) = Reading::new(record, (genotype, set), meanings, figures, &contig);
     windows.count(span.start, changes);
 
     let band = Band {
-        depth: in_16_bits(reading.depth),
+        depth: reading.depth,
         quality: reading.called.map(|_| reading.quality),
         is_haploid: reading.is_haploid,
     };
     let depth = record.depth().filter(|_| is_own);
     windows.cover(span, Cover { band, depth });
-    windows
-        .cover(reading.deleted_throughout(), Cover { band: Band { quality: None, ..band }, depth });
     let mut places =
         Vec::from_iter(reading.meanings.iter().flat_map(Meaning::atoms).map(Atom::place));
     places.sort_unstable();
@@ -163,28 +177,59 @@ impl Figures {
     }
 }
 
+impl<T: Default> Field<T> {
+    /// Takes the `global` values of a `record` that has so many `alleles`, or else the `local` ones, if they are as many as
+    /// are `expected` of their alleles.
+    fn new(
+        (record, alleles): (&Record, usize),
+        [global, local]: [SmallVec<[T; 10]>; 2],
+        expected: impl Fn(usize) -> usize,
+    ) -> Self {
+        if global.len() == expected(alleles) {
+            return Self { alleles: (0..alleles).collect(), values: global };
+        }
+        let alternates = record.numbers(Key::LocalAlleles).into_iter().filter(|&it| it > 0);
+        let alleles = SmallVec::from_iter([0].into_iter().chain(alternates.map(|it| it as usize)));
+        if local.len() == expected(alleles.len()) {
+            return Self { alleles, values: local };
+        }
+        Self::default()
+    }
+}
+
+/// Scales the `reads` of a record's alleles and its `depth` down together, if they are over the `most`. Gives that depth.
+fn scale_to(most: u32, reads: &mut [u32], depth: Option<u32>) -> u32 {
+    let sum: u64 = reads.iter().copied().map(u64::from).sum();
+    let depth = depth.map_or(sum, u64::from);
+    let all = sum.max(depth).max(most.into());
+    let scaled = |count: u64| (u128::from(count) * u128::from(most) / u128::from(all)) as u32;
+    reads.iter_mut().for_each(|it| *it = scaled((*it).into()));
+    scaled(depth)
+}
+
 impl Reading {
+    /// The `given_set` is the position in the `contig` that names the phase set of its `genotype`.
     fn new(
         record: &Record,
-        genotype: Genotype,
+        (genotype, given_set): (Genotype, Option<i64>),
         meanings: SmallVec<[Meaning; 4]>,
         figures: Option<Figures>,
         contig: &Range<u64>,
     ) -> (Self, Changes) {
         let counts = record.passes() || figures.as_ref().is_some_and(|it| it.is_weak);
-        let reads = Some(record.numbers(Key::AlleleDepths))
-            .filter(|it| it.len() == meanings.len())
-            .unwrap_or_default();
+        let of_record = (record, meanings.len());
+        let depths = [Key::AlleleDepths, Key::LocalDepths].map(|it| record.numbers(it));
+        let mut reads = Field::new(of_record, depths, |alleles| alleles);
+        // The model weighs the reads of logstep's own records, and takes no more than it has ever kept.
+        let most = if figures.is_some() { u16::MAX.into() } else { MOST_STATED_READS };
         let given_depth = record.number(Key::Depth);
-        let depth =
-            given_depth.unwrap_or_else(|| reads.iter().copied().fold(0, u32::saturating_add));
-        let expected = if genotype.is_haploid {
-            meanings.len()
-        } else {
-            meanings.len() * (meanings.len() + 1) / 2
+        let depth = scale_to(most, &mut reads.values, given_depth);
+        let possible = |alleles: usize| match genotype.is_haploid {
+            true => alleles,
+            false => alleles * (alleles + 1) / 2,
         };
         let likelihoods =
-            Some(record.likelihoods()).filter(|it| it.len() == expected).unwrap_or_default();
+            Field::new(of_record, [record.likelihoods(), record.local_likelihoods()], possible);
 
         let own = genotype.alleles.map(|it| it.map_or(&Meaning::Unnamed, |it| &meanings[it]));
         let has = |test: fn(&Meaning) -> bool| counts && own.into_iter().any(test);
@@ -193,7 +238,7 @@ impl Reading {
             split: has(|it| it.atoms().len() > 1).into(),
             spanned: has(|it| matches!(it, Meaning::Spanning)).into(),
             unnamed: (has(|it| matches!(it, Meaning::Unnamed))
-                && genotype.alleles.iter().flatten().any(|&it| it > 0))
+                && (genotype.is_polyploid || genotype.alleles.iter().flatten().any(|&it| it > 0)))
             .into(),
         };
         let has_reference = (record.passes() || record.is_reference_call())
@@ -206,8 +251,6 @@ impl Reading {
         let quality = record.genotype_quality().or(record.site_quality().filter(|_| is_carrier));
 
         // The parts of one allele are on one chromosome, whether or not the caller has phased it with others.
-        let given_set =
-            record.number(Key::PhaseSet).filter(|_| genotype.is_phased).map(|it| i64::from(it) - 1);
         let phase_set = given_set.or((changes.split > 0).then_some(record.span.start as i64));
         let reading = Self {
             called: (is_carrier || has_reference).then_some(called),
@@ -223,15 +266,6 @@ impl Reading {
         (reading, changes)
     }
 
-    /// The positions that no chromosome of the sample has.
-    fn deleted_throughout(&self) -> Range<u64> {
-        let deleted = |number: usize| {
-            self.meanings[number].atoms().last().map_or(0..0, |it| it.deleted.clone())
-        };
-        let [one, other] = self.called.unwrap_or_default().map(deleted);
-        one.start.max(other.start)..one.end.min(other.end)
-    }
-
     fn site_at(&self, place @ (position, kind): (u64, Kind)) -> Site {
         let mut alleles: SmallVec<[_; 2]> = smallvec![(Allele::Reference, Support::default())];
         let mut index_of = |meaning: &Meaning| {
@@ -245,11 +279,10 @@ impl Reading {
             })
         };
         let indexes: SmallVec<[_; 4]> = self.meanings.iter().map(&mut index_of).collect();
-        for (index, &reads) in
-            indexes.iter().zip(&self.reads).filter_map(|(it, reads)| Some(((*it)?, reads)))
-        {
-            alleles[index].1.reads =
-                in_16_bits(alleles[index].1.reads.saturating_add(reads)).into();
+        for (&number, &reads) in self.reads.alleles.iter().zip(&self.reads.values) {
+            if let Some(index) = indexes[number] {
+                alleles[index].1.reads += reads;
+            }
         }
         if let Some(figures) = &self.figures {
             (0..).zip(&mut alleles).for_each(|(index, it)| figures.share(index > 0, &mut it.1));
@@ -266,7 +299,7 @@ impl Reading {
         let set = self
             .phase_set
             .and_then(|it| i32::try_from(it - position as i64).ok())
-            .filter(|it| it.unsigned_abs() < 1 << 30);
+            .filter(|it| it.unsigned_abs() < phase::FARTHEST);
         site.phase =
             set.zip(called.filter(|[a, b]| a != b)).map(|(set, alleles)| Phase { set, alleles });
         let alleles = called.map(|[a, b]| [a.min(b), a.max(b)]);
@@ -284,14 +317,15 @@ impl Reading {
         alleles: usize,
         called: Option<[usize; 2]>,
     ) -> SmallVec<[u16; 6]> {
-        let worst = self.likelihoods.iter().copied().max().unwrap_or(self.quality.into());
+        let Field { alleles: own, values } = &self.likelihoods;
+        let worst = values.iter().copied().max().unwrap_or(self.quality.into());
         let mut all: SmallVec<[u16; 6]> = genotypes(alleles).map(|_| worst).collect();
-        let possible = genotypes(indexes.len()).filter(|[a, b]| !self.is_haploid || a == b);
-        for (&likelihood, pair) in self.likelihoods.iter().zip(possible) {
-            let best = &mut all[genotype_index(pair.map(|it| indexes[it]))];
+        let possible = genotypes(own.len()).filter(|[a, b]| !self.is_haploid || a == b);
+        for (&likelihood, pair) in values.iter().zip(possible) {
+            let best = &mut all[genotype_index(pair.map(|it| indexes[own[it]]))];
             *best = likelihood.min(*best);
         }
-        if let Some(pair) = called.filter(|_| self.likelihoods.is_empty()) {
+        if let Some(pair) = called.filter(|_| values.is_empty()) {
             all[genotype_index(pair)] = 0;
         }
         all
@@ -351,7 +385,7 @@ fn with_both(sites: [&Site; 2], [one, other]: [(Allele, Support); 2]) -> Site {
         smallvec![(Allele::Reference, Support { reads, ..Support::default() }), one];
     match &mut alleles[1] {
         (allele, support) if *allele == other.0 => {
-            support.reads = in_16_bits(support.reads + other.1.reads).into()
+            support.reads = (support.reads + other.1.reads).min(MOST_STATED_READS)
         }
         _ => alleles.push(other),
     }

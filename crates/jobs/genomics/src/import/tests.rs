@@ -1,10 +1,11 @@
-use std::{collections::BTreeMap, io::BufReader, sync::LazyLock};
+use std::{cmp::Reverse, collections::BTreeMap, io::BufReader, sync::LazyLock};
 
 use super::*;
 use crate::{
     allele::{Allele, Kind},
-    evidence::{Changes, Evidence, Locus},
+    evidence::{Changes, Evidence, Locus, Site},
     grid::{WINDOW, window_start},
+    pile::Reference,
 };
 
 /// The start of each contig. Position 5 is the anchor of a repeat.
@@ -41,6 +42,7 @@ fn import_text(text: &[u8]) -> Result<(Header, Imported)> {
         BufReader::with_capacity(100, text),
         (&REFERENCE.0, &REFERENCE.1),
         (&Crew::default(), 4),
+        Spool::new(2000, &std::env::temp_dir()),
         take,
     )?;
     Ok((header, Imported(windows)))
@@ -79,6 +81,11 @@ impl Imported {
         let locus = Locus::new(position - 1, Kind::Snp, vec![Allele::Reference], Vec::new());
         let stated = self.0.get(&(window as u32))?.observe(offset as u32, &locus).stated?;
         stated.alleles.filter(|&it| it == [0, 0]).map(|_| stated.quality)
+    }
+
+    /// Those of the first window.
+    fn sites(&self) -> &[Site] {
+        &self.0[&0].sites
     }
 
     fn changes(&self) -> [u32; 3] {
@@ -154,8 +161,8 @@ fn alleles_are_taken_apart_moved_left_and_counted() {
         ("10 . CAC C . . . GT 0/1", &["6 0/-2"], [0, 0, 0]),
         ("7 . ACACACT ACACACACT,ACACT . . . GT 1/2", &["6 +AC/-2"], [0, 0, 0]),
         ("2 . TCAT GCAA . . . GT 0/1", &["2 0/G", "5 0/A"], [1, 0, 0]),
-        ("3 . CAT G,CGT . . . GT 1/2", &["3 0/G", "3 0/-2", "4 0/G"], [1, 0, 0]),
-        ("8 . CACA CG . . . GT 1/1", &["9 G/G", "9 -2/-2"], [1, 0, 0]),
+        ("3 . CAT G,CGT . . . GT 1/2", &["2 0/-2", "4 0/G", "5 0/G"], [1, 0, 0]),
+        ("8 . CACA CG . . . GT 1/1", &["6 -2/-2", "11 G/G"], [1, 0, 0]),
         ("1 . GT T . . . GT 0/1", &["1 0/T", "1 0/-1"], [1, 0, 0]),
         ("3 . C *,T,<NON_REF> . . . GT 1/2", &["3 0/T"], [0, 1, 0]),
         ("3 . C T,<NON_REF> . . . GT 1/2", &["3 0/T"], [0, 0, 1]),
@@ -177,15 +184,13 @@ fn the_atoms_of_any_allele_make_its_haplotype() {
         let start = if rng.bool() { rng.usize(..12) } else { rng.usize(30..80) };
         let end = start + rng.usize(1..8);
         let alternate = Vec::from_iter((0..rng.usize(1..8)).map(|_| *rng.choice(b"ACAG").unwrap()));
-        let atoms = atoms::of(
-            (&letters[start..end], &alternate),
-            5000 + start as u64,
-            (&REFERENCE.0, 5000),
-        );
-        let (mut atoms, mut made) = (atoms.unwrap(), letters.clone());
-        atoms.sort_by_key(|it| it.place().1);
+        let mut around = Reference::default();
+        around.load(&REFERENCE.0, 5000 + start as u64, -(start as i32)..(end - start) as i32);
+        let events = atoms::events((&letters[start..end], &alternate), &around);
+        let (mut atoms, mut made) = (events.unwrap(), letters.clone());
+        atoms.sort_by_key(|it| (it.site().1, Reverse(it.position)));
         for atom in &atoms {
-            let place = atom.position as usize - 5000;
+            let place = start.strict_add_signed(atom.position as isize);
             match &atom.allele {
                 Allele::Base(base) => made[place] = *base,
                 indel => drop(
@@ -222,13 +227,132 @@ fn a_sample_has_the_reference_within_a_deletion_only_if_a_chromosome_has() {
         ("RefCall . GT:GQ 0/0:9", Some(9)),
     ] {
         let imported =
-            import(&[&format!("a 2 . TCAT T . {fields}"), "a 3 . C . . . END=9 GT:GQ 0/0:20"]);
+            import(&[&format!("a 3 . CAT C . {fields}"), "a 3 . C . . . END=9 GT:GQ 0/0:20"]);
         assert_eq!(
             [4, 5, 6].map(|it| imported.reference_at(it)),
             [within, within, Some(20)],
             "{fields}"
         );
     }
+}
+
+#[test]
+fn a_blocks_len_takes_the_place_of_its_end_and_other_samples_lines_say_nothing() {
+    let imported = import(&[
+        "a 2 . T <*> . . END=3000 GT:GQ:LEN 0/0:40:9",
+        "a 3 . C T,<*> . . . GT:GQ:LEN ./.:.:.",
+        "a 5 . T <*> . . END=50 GT:GQ:LEN .",
+        "a 20 . N <*> . . . GT:GQ:LEN 0/0:50:2000",
+    ]);
+    assert_eq!(
+        [3, 5, 10, 11, 2019, 2020].map(|it| imported.reference_at(it)),
+        [Some(40), Some(40), Some(40), None, Some(50), None]
+    );
+}
+
+#[test]
+fn local_alleles_say_what_their_global_fields_do() {
+    let global =
+        import(&["a 3 . C G,T,<*> . . . GT:AD:PL 0/2:15,0,14,0:40,90,90,0,90,30,90,90,90,90"]);
+    for local in ["2:15,14:40,0,30", "3,2:15,0,14:40,90,90,0,90,30"] {
+        let imported = import(&[&format!("a 3 . C G,T,<*> . . . GT:LAA:LAD:LPL 0/2:{local}")]);
+        let [ours, theirs] = [&imported, &global].map(|it| {
+            let locus =
+                Locus::new(2, Kind::Snp, vec![Allele::Reference, Allele::Base(b'T')], vec![]);
+            let seen = it.0[&0].observe(2, &locus);
+            (seen.alleles, seen.stated, seen.likelihoods[..3].to_vec())
+        });
+        assert_eq!(ours, theirs, "{local}");
+        assert_eq!(ours.2, [40, 0, 30]);
+    }
+}
+
+#[test]
+fn a_record_that_fails_for_its_sample_or_is_polyploid_costs_only_itself() {
+    for (record, lost) in [
+        ("T . PASS . GT:FT 0/1:LowDepth", 0),
+        ("<*> . PASS END=3 GT:GQ:FT 0/0:9:LowDepth", 0),
+        ("T . Conflict . GT 0/0/0/1", 0),
+        ("T,G . PASS . GT 0/1/2", 1),
+        ("<*> . PASS END=3 GT:GQ 0/0/0:9", 1),
+    ] {
+        let imported = import(&[&format!("a 3 . C {record}"), "a 4 . A T . . . GT:FT 0/1:PASS"]);
+        assert_eq!(imported.carried(), ["4 0/T"], "{record}");
+        assert_eq!((imported.reference_at(3), imported.changes()[2]), (None, lost), "{record}");
+    }
+}
+
+#[test]
+fn phase_is_kept_in_every_form() {
+    for (keys, samples, is_one_set) in [
+        ("GT:PGT:PID", ["0/1:0|1:3_C_T", "0/1:1|0:3_C_T"], true),
+        ("GT:PGT:PID", ["0/1:0|1:3_C_T", "0/1:1|0:4_A_T"], false),
+        ("GT", ["0|1", "1|0"], true),
+        ("GT:PS", ["0|1:PATMAT", "1|0:PATMAT"], true),
+        ("GT:PS", ["0|1:one", "1|0:other"], false),
+        ("GT:PS", ["0|1:2000000000", "1|0:2000000000"], true),
+        ("GT:PS:PGT:PID", ["0|1:1:1|0:3_C_T", "1|0:1:0|1:9_A_T"], true),
+    ] {
+        let imported = import(&[
+            &format!("a 3 . C T . . . {keys} {}", samples[0]),
+            &format!("a 4 . A T . . . {keys} {}", samples[1]),
+        ]);
+        let [one, other] = [0, 1].map(|it| imported.sites()[it].phase.unwrap());
+        assert_eq!([one.alleles, other.alleles], [[0, 1], [1, 0]], "{samples:?}");
+        assert_eq!(one.set == other.set + 1, is_one_set, "{samples:?}");
+    }
+}
+
+#[test]
+fn a_homozygote_stays_one_where_its_deletion_may_lie_elsewhere_in_the_repeat() {
+    let carried = |deletion, snp| import(&[deletion, snp]).carried().pop().unwrap();
+    assert_eq!(carried("a 6 . GAC G . . . GT 0/1", "a 7 . A T . . . GT 1/1"), "7 T/T");
+    assert_eq!(carried("a 2 . TCAT T . . . GT 0/1", "a 4 . A G . . . GT 1/1"), "4 0/G");
+}
+
+#[test]
+fn deletions_that_their_phase_puts_on_one_chromosome_leave_the_other() {
+    for (second, within) in [("0|1", Some(50)), ("1|0", None)] {
+        let imported = import(&[
+            "a 13 . TGGAT T . . . GT:GQ:PS 0|1:50:13",
+            &format!("a 15 . GATCC G . . . GT:GQ:PS {second}:50:13"),
+        ]);
+        assert_eq!([14, 16, 19].map(|it| imported.reference_at(it)), [Some(50), within, Some(50)]);
+    }
+}
+
+#[test]
+fn a_deletion_is_ruled_out_only_as_surely_as_its_bases_are_seen() {
+    // Contig b starts at 5,000, so a window ends at its position 120, and another at 1,144.
+    for anchor in (110..130).chain(1130..1150) {
+        let imported = import(&[
+            &format!("b 1 . N <*> . . END={} GT:GQ 0/0:60", anchor + 2),
+            &format!("b {} . N <*> . . END={} GT:GQ 0/0:20", anchor + 3, anchor + 5),
+            &format!("b {} . N <*> . . END=5000 GT:GQ 0/0:60", anchor + 7),
+        ]);
+        let position = 4999 + anchor;
+        let stated = [2, 3, 5, 6, 40].map(|length| {
+            let alleles = vec![Allele::Reference, Allele::Deletion(length)];
+            let locus = Locus::in_genome(&REFERENCE.0, position, Kind::Indel, alleles);
+            let evidence = &imported.0[&((position / WINDOW as u64) as u32)];
+            let stated = evidence.observe((position % WINDOW as u64) as u32, &locus).stated?;
+            stated.alleles.map(|_| stated.quality)
+        });
+        assert_eq!(stated, [Some(60), Some(20), Some(20), None, None], "{anchor}");
+    }
+}
+
+#[test]
+fn an_allele_that_is_too_long_to_align_keeps_its_gap() {
+    let mut letters = Vec::new();
+    REFERENCE.0.fetch(100..3100, &mut letters);
+    let other = ["A", "C", "G"]
+        .into_iter()
+        .find(|it| ![1, 2999].map(|at| letters[at]).contains(&it.as_bytes()[0]));
+    let (old, anchor) = (String::from_utf8_lossy(&letters), char::from(letters[0]));
+    let imported = import(&[&format!("a 101 . {old} {anchor}{} . . . GT 0/1", other.unwrap())]);
+    let carried = imported.carried();
+    assert!(carried.len() == 2 && carried[0].ends_with("0/-2998"), "{carried:?}");
 }
 
 #[test]
@@ -333,6 +457,17 @@ fn a_bad_file_is_refused_with_its_cause() {
         ),
         (text_of(&["a 3 . C T . . . GT 0/2"]), "ALT lacks"),
         (text_of(&["a 3 . C T . . . GT 0/1/1"]), "more than two"),
+        (text_of(&["a 3 . C <*> . . END=9 GT:DP 0/0/0/0:9"]), "more than two"),
+        (
+            text_of(&["a 1 . G <*> . . END=2 GT:DP ./.:30", "a 3 . C T . . . GT:AD ./.:9,9"]),
+            "hardly any genotypes",
+        ),
+        (
+            text_of(&[&["a 3 . C T . . . GT:AD ./.:9,9"; 10][..], &[BLOCK; 11]].concat()),
+            "hardly any",
+        ),
+        (text_of(&["a 3 . C T . . . GT:LAA 0/1:2"]), "LAA has an allele"),
+        (text_of(&["a 3 . C <*> . . . GT:LEN 0/0:x"]), "LEN is no length"),
         (text_of(&["a 3 . C T,<*> . . . PL 9,0,9,9,9,9"]), "no GT"),
         (text_of(&["a 3 . C T . . . GT"]), "9 columns"),
         (text_of(&[&"a".repeat(5 << 20)]), "longer than"),

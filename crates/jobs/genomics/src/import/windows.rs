@@ -1,7 +1,7 @@
 //! Gathers what a file's records say by window, and gives a window up once no later record can reach it.
 //!
 //! That takes little memory, however long a block is. Only a window that several contigs share waits for the file's end,
-//! since those may come in any order.
+//! since those may come in any order. Its parts lie in a spool until then.
 
 use std::{
     collections::{BTreeMap, VecDeque, btree_map::Entry},
@@ -10,11 +10,17 @@ use std::{
 
 use anyhow::{Result, ensure};
 
-use super::{atoms::FARTHEST_SHIFT, sites};
+use super::{
+    atoms::FARTHEST_SHIFT,
+    deletions::Deletions,
+    sites,
+    window::{Cover, Window},
+};
 use crate::{
     allele::Kind,
-    evidence::{Band, Changes, Evidence, PROBES, Site, Thinning},
+    evidence::{Band, Changes, OVERHANG, Site},
     grid::{WINDOW, window_start},
+    spool::Spool,
 };
 
 /// A record may lie so far before an earlier one, as it may once a tool has moved its indels.
@@ -25,7 +31,7 @@ const REACH: u64 = DISORDER + FARTHEST_SHIFT + 1;
 
 const SIZE: u64 = WINDOW as u64;
 
-pub struct Windows<F> {
+pub struct Windows<'a, F> {
     take: F,
     contig: Range<u64>,
     /// The furthest position of that at which a record has started.
@@ -33,26 +39,12 @@ pub struct Windows<F> {
     /// The windows before this position are done.
     done: u64,
     open: Pending,
-    /// What is known of the windows at the ends of contigs.
-    shared: BTreeMap<u32, Pending>,
-    evidence: Evidence,
-    bytes: Vec<u8>,
-}
-
-/// What a record says of all its positions.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Cover {
-    pub band: Band,
-    /// Only logstep's own records have it.
-    pub depth: Option<Depth>,
-}
-
-/// The mean reads of a record's positions.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Depth {
-    pub kept: u32,
-    /// Before thinning.
-    pub full: u32,
+    /// They are those of the sites before the position `settled`.
+    deletions: Deletions<'a>,
+    settled: u64,
+    /// The parts of the windows at the ends of contigs, and where each starts.
+    shared: Spool<'a>,
+    starts: Vec<u64>,
 }
 
 /// What has been said of some positions.
@@ -63,19 +55,21 @@ struct Pending {
     sites: BTreeMap<(u64, Kind), Site>,
     /// By the position of their record.
     changes: BTreeMap<u64, Changes>,
+    /// Where each such stretch starts and ends. It lies in one window, which has a site.
+    contested: BTreeMap<u64, u64>,
 }
 
-impl<F: FnMut(u32, &[u8]) -> Result<()>> Windows<F> {
+impl<'a, F: FnMut(u32, &[u8]) -> Result<()>> Windows<'a, F> {
     /// See [`read`](super::read) for `take`.
-    pub fn new(take: F) -> Self {
-        let (open, shared, evidence, bytes) = Default::default();
-        Self { take, contig: 0..0, furthest: 0, done: 0, open, shared, evidence, bytes }
+    pub fn new(take: F, deletions: Deletions<'a>, shared: Spool<'a>) -> Self {
+        let (contig, furthest, done, open, settled, starts) = Default::default();
+        Self { take, contig, furthest, done, open, deletions, settled, shared, starts }
     }
 
     /// Ends the last contig, and begins the one that has these positions.
     pub fn enter(&mut self, contig: Range<u64>) -> Result<()> {
         self.close_before(u64::MAX)?;
-        (self.furthest, self.done, self.contig) = (contig.start, 0, contig);
+        (self.furthest, self.done, self.settled, self.contig) = (contig.start, 0, 0, contig);
         Ok(())
     }
 
@@ -87,7 +81,7 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Windows<F> {
             "it is out of order: sort the file, as `bcftools sort` does"
         );
         self.furthest = self.furthest.max(position);
-        match self.furthest.saturating_sub(REACH) / SIZE * SIZE {
+        match self.furthest.saturating_sub(REACH + u64::from(OVERHANG)) / SIZE * SIZE {
             end if end > self.done => self.close_before(end),
             _ => Ok(()),
         }
@@ -127,77 +121,109 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Windows<F> {
         }
     }
 
+    /// Takes the contested stretch around a site at `position`.
+    pub fn contest(&mut self, position: u64, span: Range<u64>) {
+        let origin = position / SIZE * SIZE;
+        let start = span.start.clamp(origin.max(self.contig.start), position);
+        let end = span.end.clamp(position + 1, self.contig.end.min(origin + SIZE));
+        self.open.contested.insert(start, end);
+    }
+
     pub fn finish(mut self) -> Result<()> {
         self.close_before(u64::MAX)?;
-        for (window, mut pending) in std::mem::take(&mut self.shared) {
-            pending.stretches.make_contiguous().sort_unstable_by_key(|it| it.0.start);
-            self.open = pending;
-            self.give(window)?;
+        let Self { mut take, mut shared, starts, .. } = self;
+        let (mut numbers, mut whole) = (Vec::from_iter(0..starts.len()), Window::default());
+        numbers.sort_unstable_by_key(|&it| starts[it]);
+        for run in numbers.chunk_by(|a, b| a + 1 == *b) {
+            shared.for_each(run[0]..run[0] + run.len(), |_, bytes| {
+                let part = Window::from_bytes(bytes)?;
+                if part.number != whole.number {
+                    return give(std::mem::replace(&mut whole, part), &mut take);
+                }
+                whole.append(part);
+                Ok(())
+            })?;
         }
-        Ok(())
+        give(whole, &mut take)
     }
 
     /// Closes the windows that end by `end`.
     fn close_before(&mut self, end: u64) -> Result<()> {
         self.done = end;
+        self.settle_before(end.saturating_add(OVERHANG.into()));
         while let Some(first) = self.open.first_position().filter(|&it| it < end) {
-            let window = (first / SIZE) as u32;
-            let span = window_start(window)..window_start(window + 1);
-            if self.contig.start <= span.start && span.end <= self.contig.end {
-                self.give(window)?;
-                continue;
+            let number = (first / SIZE) as u32;
+            let window = self.open.take_window(number, self.contig.end);
+            if self.contig.start <= window_start(number)
+                && window_start(number + 1) <= self.contig.end
+            {
+                give(window, &mut self.take)?;
+            } else {
+                self.starts.push(first);
+                self.shared.push(&window.into_bytes()?)?;
             }
-            let Pending { stretches, sites, changes } = self.shared.entry(window).or_default();
-            stretches.extend(std::iter::from_fn(|| self.open.stretch_before(span.end)));
-            sites.extend(self.open.sites.extract_if(..(span.end, Kind::Snp), |_, _| true));
-            changes.extend(self.open.changes.extract_if(..span.end, |_, _| true));
         }
         Ok(())
     }
 
-    /// Gives the first open `window` up, unless it has no data.
-    fn give(&mut self, window: u32) -> Result<()> {
-        let (start, end) = (window_start(window), window_start(window + 1));
-        let Evidence { sites, statement, thinning, .. } = &mut self.evidence;
-        let statement = statement.get_or_insert_default();
-        sites.clear();
-        sites.extend(self.open.sites.extract_if(..(end, Kind::Snp), |_, _| true).map(|it| it.1));
-        statement.changes = Changes::default();
-        self.open.changes.extract_if(..end, |_, _| true).for_each(|it| statement.changes += it.1);
-
-        let (bands, mut covered) = (&mut statement.bands, start);
-        bands.clear();
-        let mut begin = |position: u64, band| {
-            if position < end && bands.last().is_none_or(|it| it.1 != band) {
-                bands.push(((position - start) as u32, band));
-            }
-        };
-        (statement.probed_depths, *thinning) = (None, Thinning::default());
-        while let Some((span, Cover { band, depth })) = self.open.stretch_before(end) {
-            if let Some(Depth { kept, full }) = depth {
-                let [first, last] = [span.start, span.end]
-                    .map(|it| ((it - start) as usize).div_ceil(WINDOW / PROBES));
-                statement.probed_depths.get_or_insert_default()[first..last].fill(full);
-                thinning.note((span.start - start) as i32, full, kept);
-            }
-            if span.start > covered {
-                begin(covered, Band::default());
-            }
-            begin(span.start, band);
-            covered = span.end;
+    /// Allows for the deletions that start before `end`, which no later record can change.
+    fn settle_before(&mut self, end: u64) {
+        let (start, mut lacking) = (std::mem::replace(&mut self.settled, end), Vec::new());
+        let sites = self.open.sites.range_mut((start, Kind::Snp)..(end, Kind::Snp));
+        sites.for_each(|(place, site)| self.deletions.add(place.0, site, &mut lacking));
+        lacking.into_iter().for_each(|span| self.cover(span, Cover::default()));
+        for span in self.deletions.spans() {
+            let first = self.open.stretches.partition_point(|it| it.0.end <= span.start);
+            let within = self.open.stretches.range_mut(first..);
+            within
+                .take_while(|it| it.0.start < span.end)
+                .for_each(|it| it.1.band.is_haploid = false);
         }
-        begin(covered, Band::default());
-
-        let has_data = statement.bands.iter().any(|(_, it)| it.depth > 0 || it.quality.is_some());
-        if !has_data && sites.is_empty() && statement.changes == Changes::default() {
-            return Ok(());
-        }
-        self.evidence.encode(&mut self.bytes);
-        (self.take)(window, &self.bytes)
+        self.deletions.forget_before(end);
     }
 }
 
+/// Has `take` take the evidence of a `window`, unless that has no data.
+fn give(window: Window, take: &mut impl FnMut(u32, &[u8]) -> Result<()>) -> Result<()> {
+    let (number, mut bytes) = (window.number, Vec::with_capacity(512));
+    let Some(evidence) = window.into_evidence() else { return Ok(()) };
+    evidence.encode(&mut bytes);
+    take(number, &bytes)
+}
+
 impl Pending {
+    /// Takes out the first window, which has this `number`. Its contig ends at `contig_end`.
+    fn take_window(&mut self, number: u32, contig_end: u64) -> Window {
+        let (start, end) = (window_start(number), window_start(number + 1));
+        let mut window = Window { number, ..Window::default() };
+        window.stretches.reserve(self.stretches.partition_point(|it| it.0.start < end));
+        window.stretches.extend(std::iter::from_fn(|| self.stretch_before(end)));
+        let sites = self.sites.extract_if(..(end, Kind::Snp), |_, _| true);
+        window.sites.extend(sites.map(|it| it.1));
+        self.changes.extract_if(..end, |_, _| true).for_each(|it| window.changes += it.1);
+        let contested = self.contested.extract_if(..end, |_, _| true);
+        window.contested.extend(contested.map(|(a, b)| (a - start) as u32..(b - start) as u32));
+        if let Some((_, last)) = window.stretches.last().filter(|it| it.0.end == end) {
+            window.beyond = self.falls(last.band, end..contig_end.min(end + u64::from(OVERHANG)));
+        }
+        window
+    }
+
+    /// The bands of the first positions, which are these, that are less sure than the `least` and than all before them.
+    fn falls(&self, mut least: Band, Range { start, end }: Range<u64>) -> Vec<(u32, Band)> {
+        let (mut falls, mut covered, mut stretches) = (Vec::new(), start, self.stretches.iter());
+        while covered < end {
+            let next = stretches.next().filter(|it| it.0.start == covered);
+            let (until, band) = next.map_or((end, Band::default()), |it| (it.0.end, it.1.band));
+            if band.sureness() < least.sureness() {
+                falls.push(((covered - start) as u32, band));
+                least = band;
+            }
+            covered = until;
+        }
+        falls
+    }
+
     fn first_position(&self) -> Option<u64> {
         let stretch = self.stretches.front().map(|it| it.0.start);
         let (site, change) = (self.sites.keys().next(), self.changes.keys().next());
@@ -228,10 +254,7 @@ fn overlay(stretches: &mut VecDeque<(Range<u64>, Cover)>, mut span: Range<u64>, 
             push(old.clone(), own);
         } else {
             push(old.start..both.start, own);
-            push(
-                both.clone(),
-                std::cmp::min_by_key(own, cover, |it| (it.band.quality, it.band.depth)),
-            );
+            push(both.clone(), std::cmp::min_by_key(own, cover, |it| it.band.sureness()));
             push(both.end..old.end, own);
         }
         span.start = span.start.max(old.end);

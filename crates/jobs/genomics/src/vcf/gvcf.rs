@@ -84,9 +84,16 @@ impl Gvcf {
 const FIELDS: &str = r#"##source=logstep call --gvcf
 ##FILTER=<ID=Weak,Description="It takes the cohort to tell: QUAL < 70, GQ < 20, or this sample's reads alone fail a filter">
 ##ALT=<ID=NON_REF,Description="Any allele that is not listed">
+##INFO=<ID=CONTESTED,Number=2,Type=Integer,Description="The first and the last position of a stretch whose reads may come from a copy. This block withholds a record of them">
 ##INFO=<ID=DP,Number=1,Type=Integer,Description="Reads, less duplicates, thinned to about 250">
 ##INFO=<ID=END,Number=1,Type=Integer,Description="The last position of the block">
 ##INFO=<ID=FULL_DP,Number=1,Type=Integer,Description="What DP was before thinning, if that has dropped any reads">
+##INFO=<ID=HELD_AD,Number=.,Type=Integer,Description="AD of the withheld record">
+##INFO=<ID=HELD_ALT,Number=.,Type=String,Description="ALT of the withheld record">
+##INFO=<ID=HELD_GT,Number=1,Type=String,Description="GT of the withheld record">
+##INFO=<ID=HELD_PL,Number=.,Type=Integer,Description="PL of the withheld record">
+##INFO=<ID=HELD_REF,Number=1,Type=String,Description="REF of the withheld record">
+##INFO=<ID=HELD_SB,Number=4,Type=Integer,Description="SB of the withheld record">
 ##INFO=<ID=IMPRECISE,Number=0,Type=Flag,Description="No read spans one of the genotype's alleles, so its length is inferred">
 ##INFO=<ID=RAW_MQandDP,Number=2,Type=Integer,Description="The sum of the reads' squared mapping qualities, and their number">
 ##FORMAT=<ID=GT,Number=1,Type=String,Description="The likeliest genotype">

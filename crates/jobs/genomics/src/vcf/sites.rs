@@ -2,24 +2,56 @@
 
 use std::io::{self, Write};
 
-use logstep_align::Genome;
+use logstep_align::{Contig, Genome};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Writer,
     cohort::{self, Record},
     fields::{self, Fields},
 };
-use crate::{Options, annotation::Filter, pgen::Split};
+use crate::{
+    Options,
+    annotation::Filter,
+    pgen::Split,
+    study::{Inheritance, Karyotype},
+};
 
-/// The header's lines that define the fields, and these `filters`.
-pub fn definitions(options: &Options, filters: &[Filter]) -> String {
+/// plink2 refuses a file that has a longer ID.
+const LONGEST_ID: usize = 16_000;
+
+/// The header's lines that define the fields, these `filters` and the chromosomes of the `genome`.
+pub fn definitions(
+    options: &Options,
+    filters: &[Filter],
+    (genome, karyotype): (&Genome, &Karyotype),
+) -> String {
     let Options { caller, min_gq, min_dp, .. } = options;
     let (filters, site) = (cohort::filter_definitions(filters), cohort::SITE_FIELDS);
     let masks = format!("--min-gq {min_gq} --min-dp {min_dp}");
     let given = if options.sites.is_some() { GIVEN_ID } else { "" };
+    let set = chromosome_set(genome, karyotype).map(|it| format!("\n##chrSet=<{it}>"));
+    let set = set.unwrap_or_default();
     format!(
-        "##source=logstep call --caller {caller} --pgen {masks}\n{filters}{site}\n{COUNTS}{given}"
+        "##source=logstep call --caller {caller} --pgen {masks}\n{filters}{site}\n{COUNTS}{given}{set}"
     )
+}
+
+/// What plink2 must be told, unless the autosomes are a human's. It takes the four numbers after theirs for X, Y, XY and MT.
+fn chromosome_set(genome: &Genome, karyotype: &Karyotype) -> Option<String> {
+    let number = |contig: Contig| {
+        let name = contig.name.to_ascii_lowercase();
+        let digits = name.strip_prefix(b"chr").unwrap_or(&name);
+        // To plink2, a larger number is a name like any other.
+        let number = str::from_utf8(digits).ok()?.parse::<u8>().ok().filter(|&it| it < 100)?;
+        karyotype.split(contig.span).all(|it| it.1 == Inheritance::Autosomal).then_some(number)
+    };
+    match genome.contigs().filter_map(number).max()? {
+        ..=22 => None,
+        pairs @ ..=95 => Some(format!("autosomePairCt={pairs},X,Y,XY,M")),
+        // It allows for no more. Without sex chromosomes it refuses the last few, and does not misread them.
+        _ => Some("autosomePairCt=95".into()),
+    }
 }
 
 /// Writes one alternate allele of a `record`, with no more of the reference than that takes.
@@ -39,7 +71,12 @@ pub fn write(
     let (contig, mut id) = (genome.contig_at(span.start), Fields::default());
     id.0.extend(contig.name);
     id.text(":").number(span.start - contig.span.start + 1).text(":");
-    id.0.extend(fields.0.iter().map(|&byte| if byte == b'\t' { b':' } else { byte }));
+    if id.0.len() + fields.0.len() <= LONGEST_ID {
+        id.0.extend(fields.0.iter().map(|&byte| if byte == b'\t' { b':' } else { byte }));
+    } else {
+        let [old, new] = [reference.len(), 1 + allele[0].inserted().len()];
+        id.text(&format!("{old}bp:{new}bp:{:016x}", xxh3_64(&fields.0)));
+    }
 
     record.quality_and_filters(&mut fields);
     let counts = split.counts;

@@ -526,3 +526,27 @@ fn near_spliced_copies_a_join_of_the_gvcfs_passes_nothing_that_fails_from_reads(
     more.retain(|it| !from_reads.contains(it));
     assert_eq!(more, [""; 0]);
 }
+
+#[test]
+fn a_cohort_of_gvcfs_filters_a_copys_differences_as_one_of_reads_does() {
+    let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), Rng::with_seed(12));
+    let snp = [cohort.snp(9900)];
+    let exons = [cohort.chromosome(5000..5150, &[]), cohort.chromosome(9000..10_800, &snp)];
+    let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)];
+    cohort.shear("a", &cohort.chromosome(0..20_000, &[]), 30);
+    cohort.shear("a", &copy.concat(), 15);
+    // Too little is left of another's copy to be noticed.
+    cohort.shear("b", &cohort.chromosome(0..20_000, &[]), 10);
+    let strays = [9820..10_120, 9830..10_100].map(|it| cohort.chromosome(it, &snp));
+    cohort.sequence("b", &strays.each_ref().map(String::as_str));
+    assert_contested(&cohort, record_at(&cohort.call(Builtin, "--gvcf"), 9900));
+    cohort.join_gvcfs("");
+    let [of_reads, of_gvcfs] = ["out", "joined"].map(|output| {
+        let records = cohort.records(&format!("{output}/cohort.vcf.gz"));
+        let record = record_at(&records, 9900);
+        [&record[6], value(record, 0, "GT"), value(record, 1, "GT")].map(str::to_owned)
+    });
+    assert_eq!(of_gvcfs, of_reads);
+    let bed = fs::read_to_string(cohort.path("joined/unreliable.bed")).unwrap();
+    assert!(bed.contains("PossibleCopy"), "{bed}");
+}

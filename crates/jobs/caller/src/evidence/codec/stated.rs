@@ -1,6 +1,7 @@
 //! The layout of a window that comes from a gVCF.
 //!
-//! It starts as any other, with a [`MARK`] in the place of its number of levels. Its sites and its bands follow.
+//! It starts as any other, with a [`MARK`] in the place of its number of levels. Its sites and its bands follow, and
+//! then as a tail any bands beyond its end.
 
 use anyhow::{Result, ensure};
 
@@ -10,7 +11,7 @@ use super::{
 };
 use crate::{
     bits::{Reader, Writer},
-    evidence::{Band, Changes, Evidence, PROBES, Stated, Statement},
+    evidence::{Band, Changes, Evidence, MOST_STATED_READS, PROBES, Stated, Statement},
     grid::WINDOW,
 };
 
@@ -24,7 +25,7 @@ pub const MARK_WITH_DEPTHS: u32 = MARK + 1;
 const UNSTATED: Stated = Stated { alleles: None, is_haploid: false, quality: 127 };
 
 pub fn write(out: &mut Writer, Evidence { sites, thinning, .. }: &Evidence, statement: &Statement) {
-    let Statement { bands, changes, probed_depths } = statement;
+    let Statement { bands, beyond, changes, probed_depths } = statement;
     out.number(if probed_depths.is_some() { MARK_WITH_DEPTHS } else { MARK }, 1);
     if let Some(depths) = probed_depths {
         write_levels(out, &thinning.0);
@@ -46,12 +47,20 @@ pub fn write(out: &mut Writer, Evidence { sites, thinning, .. }: &Evidence, stat
     for count in [changes.split, changes.spanned, changes.unnamed] {
         out.number(count, 0);
     }
+    write_bands(out, bands);
+    if !beyond.is_empty() {
+        out.flag(true);
+        write_bands(out, beyond);
+    }
+}
+
+fn write_bands(out: &mut Writer, bands: &[(u32, Band)]) {
     write_list(
         out,
         bands,
         |band| band.0,
         |out, &(_, Band { depth, quality, is_haploid })| {
-            out.number(depth.into(), 5);
+            out.number(depth, 5);
             out.fixed(quality.map_or(0, |it| u32::from(it) + 1) << 1 | u32::from(is_haploid), 8);
         },
     );
@@ -69,7 +78,7 @@ pub fn read_head(bits: &mut Reader, mark: u32, evidence: &mut Evidence) -> Resul
         }
     }
     read_list(bits, &mut evidence.sites, |bits, offset| {
-        let mut site = read_site(bits, offset, Layout::Current)?;
+        let mut site = read_site(bits, offset, Layout::Stated)?;
         read_tail(bits, &mut site)?;
         let alleles = if bits.flag()? { Some([bits.number(1)?, bits.number(1)?]) } else { None };
         let are_its_own = alleles.iter().flatten().all(|&it| (it as usize) < site.alleles.len());
@@ -88,10 +97,15 @@ pub fn read_bands(bits: &mut Reader, evidence: &mut Evidence) -> Result<()> {
     let Evidence { statement, strays, stray_gaps, depths, doubt_borders, breakpoints, .. } =
         evidence;
     let statement = statement.get_or_insert_default();
-    read_list(bits, &mut statement.bands, |bits, offset| {
-        let (depth, both) = (bits.number(5)? as u16, bits.fixed(8)? as u8);
+    let read_band = |bits: &mut Reader, offset| {
+        let (depth, both) = (bits.number(5)?.min(MOST_STATED_READS), bits.fixed(8)? as u8);
         Ok((offset, Band { depth, quality: (both >> 1).checked_sub(1), is_haploid: both & 1 == 1 }))
-    })?;
+    };
+    read_list(bits, &mut statement.bands, read_band)?;
+    statement.beyond.clear();
+    if !bits.is_at_end() && bits.flag()? {
+        read_list(bits, &mut statement.beyond, read_band)?;
+    }
     statement.fill_depths(&mut depths.0[0]);
     depths.0[1].clear();
     strays.clear();

@@ -48,10 +48,11 @@ impl<'a, W: Write> Files<'a, W> {
     }
 
     pub fn write_headers(&mut self, samples: &[(&Sample, &Maker)]) -> Result<()> {
-        let Joint { genome, dictionary, options, .. } = self.joint;
+        let Joint { genome, dictionary, study, options, .. } = self.joint;
         let variants = vcf::cohort::definitions(options.caller, self.joint.filters());
         let local = format!("{variants}\n{}", vcf::cohort::LOCAL_FIELDS);
-        let sites = vcf::sites::definitions(options, self.joint.filters());
+        let sites =
+            vcf::sites::definitions(options, self.joint.filters(), (genome, &study.karyotype));
         for (is_wanted, section, definitions, samples) in [
             (!options.no_vcf, Section::Header, &*variants, samples),
             (!options.no_vcf, Section::HeaderWithLocalAlleles, &local, samples),

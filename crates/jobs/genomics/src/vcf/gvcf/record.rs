@@ -1,6 +1,9 @@
 //! A gVCF's variant records.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    ops::Range,
+};
 
 use logstep_align::Genome;
 
@@ -44,8 +47,14 @@ const SURE_LEAD: u16 = 20;
 
 impl<'a> Record<'a> {
     /// That of a site whose likeliest genotype has an alternate allele, that is heteroplasmic, or whose reads are so
-    /// mixed that a cohort needs them to find a paralogue.
-    pub fn of(site: &'a Site, ploidy: Ploidy, is_mitochondrial: bool) -> Option<Self> {
+    /// mixed that a cohort needs them to find a paralogue. One that `is_withheld` needs only a read of another allele, since
+    /// what is left of a copy's reads may be a faint hint.
+    pub fn of(
+        site: &'a Site,
+        ploidy: Ploidy,
+        is_mitochondrial: bool,
+        is_withheld: bool,
+    ) -> Option<Self> {
         let all = possible(&site.likelihoods, site.alleles.len(), ploidy);
         let seen = all.filter(|([_, high], _)| *high < site.alleles.len());
         let (genotype, best) = seen.min_by_key(|&(_, likelihood)| likelihood)?;
@@ -54,7 +63,9 @@ impl<'a> Record<'a> {
             true => notable().next().is_some(),
             false => surely_mixed_reads(site).is_some(),
         };
-        if site.likelihoods[0] - best < LEAST_HINT && !is_mixed() {
+        let is_hinted =
+            site.likelihoods[0] - best >= LEAST_HINT || is_withheld && site.alleles.len() > 1;
+        if !is_hinted && !is_mixed() {
             return None;
         }
         let mut likelihoods: Vec<_> =
@@ -107,29 +118,14 @@ impl<'a> Record<'a> {
         out: &mut Writer<impl Write>,
     ) -> io::Result<u64> {
         let Self { alleles, depth, likelihoods, genotype, phase_set, is_weak } = self;
-        let deleted = alleles.iter().map(|([_, indel], _)| indel.deleted()).max().unwrap_or(0);
-        let (span, mut reference) = (position..position + 1 + deleted as u64, Vec::new());
-        genome.fetch(span.clone(), &mut reference);
+        let (span, [reference, alternates]) = self.spell(position, genome);
         let mut fields = Fields::default();
-        fields.0.extend_from_slice(&reference);
-        fields.text("\t");
-        let mut alternates = Support::default();
-        for &(allele, support) in &alleles[1..] {
-            fields.allele(&reference, allele).text(",");
-            alternates.add(support);
-        }
-        fields.text("<NON_REF>\t").number(likelihoods[0].saturating_sub(PRIOR));
+        fields.0.extend([reference, alternates].join(&b'\t'));
+        fields.text("\t").number(likelihoods[0].saturating_sub(PRIOR));
 
-        let sides = [alleles[0].1, alternates];
+        let sides = self.sides();
         fields.text("\t").text(if *is_weak { WEAK } else { "." }).text("\tDP=").number(*depth);
-        if full_depth > *depth {
-            fields.text(";FULL_DP=").number(full_depth);
-        }
-        if genotype.iter().any(|&index| alleles[index].1.is_imprecise) {
-            fields.text(";IMPRECISE");
-        }
-        fields.text(";RAW_MQandDP=").number(sides[0].mapq_squares + sides[1].mapq_squares);
-        fields.text(",").number(sides[0].known() + sides[1].known());
+        self.write_figures(full_depth, &mut fields);
 
         let numbers = genotype.map(|index| index as u32);
         let phase = phase_set.map(|set| Phase { set, alleles: numbers });
@@ -151,6 +147,73 @@ impl<'a> Record<'a> {
         }
         out.record(genome, span.clone(), |out| out.write_all(&fields.0))?;
         Ok(span.end)
+    }
+
+    /// Writes a block of one position in its place, which claims nothing. Only logstep reads the record from its INFO, with the
+    /// `contested` stretch around it.
+    pub fn withhold(
+        &self,
+        (position, contested): (u64, Range<u64>),
+        ploidy: Ploidy,
+        full_depth: u32,
+        genome: &Genome,
+        out: &mut Writer<impl Write>,
+    ) -> io::Result<()> {
+        let Self { alleles, depth, likelihoods, genotype, .. } = self;
+        let (_, [reference, alternates]) = self.spell(position, genome);
+        let (origin, mut fields) = (genome.contig_at(position).span.start, Fields::default());
+        fields.0.push(reference[0]);
+        fields.text("\t<NON_REF>\t.\t.\tEND=").number(position + 1 - origin);
+        fields.text(";CONTESTED=").number(contested.start.max(origin) + 1 - origin);
+        fields.text(",").number(contested.end - origin);
+        self.write_figures(full_depth, &mut fields);
+        fields.text(";HELD_REF=").0.extend(reference);
+        fields.text(";HELD_ALT=").0.extend(alternates);
+        let call = |alleles| Call { ploidy, alleles: Some(alleles), quality: 0 };
+        fields.text(";HELD_GT=").genotype(&call(genotype.map(|it| it as u32)), None);
+        fields.text(";HELD_AD=").numbers(alleles.iter().map(|it| it.1.reads).chain([0]));
+        let all = possible(likelihoods, alleles.len(), ploidy);
+        fields.text(";HELD_PL=").numbers(all.map(|(_, likelihood)| likelihood.into()));
+        fields
+            .text(";HELD_SB=")
+            .numbers(self.sides().iter().flat_map(|it| [it.forward, it.reverse]));
+        fields.text("\tGT:DP:GQ:MIN_DP:PL\t").genotype(&call([0, 0]), None);
+        fields.text(":").number(*depth).text(":0:").number(*depth);
+        fields.text(if ploidy == Ploidy::Diploid { ":0,0,0" } else { ":0,0" });
+        out.record(genome, position..position + 1, |out| out.write_all(&fields.0))
+    }
+
+    /// The positions of its REF, and the texts of that and of its ALT.
+    fn spell(&self, position: u64, genome: &Genome) -> (Range<u64>, [Vec<u8>; 2]) {
+        let deleted = self.alleles.iter().map(|([_, indel], _)| indel.deleted()).max().unwrap_or(0);
+        let (span, mut reference) = (position..position + 1 + deleted as u64, Vec::new());
+        genome.fetch(span.clone(), &mut reference);
+        let mut alternates = Fields::default();
+        for &(allele, _) in &self.alleles[1..] {
+            alternates.allele(&reference, allele).text(",");
+        }
+        alternates.text("<NON_REF>");
+        (span, [reference, alternates.0])
+    }
+
+    /// The reads of the reference's allele, and those of all others.
+    fn sides(&self) -> [Support; 2] {
+        let mut alternates = Support::default();
+        self.alleles[1..].iter().for_each(|it| alternates.add(it.1));
+        [self.alleles[0].1, alternates]
+    }
+
+    /// Adds to INFO what the cohort's filters need.
+    fn write_figures(&self, full_depth: u32, fields: &mut Fields) {
+        if full_depth > self.depth {
+            fields.text(";FULL_DP=").number(full_depth);
+        }
+        if self.genotype.iter().any(|&index| self.alleles[index].1.is_imprecise) {
+            fields.text(";IMPRECISE");
+        }
+        let sides = self.sides();
+        fields.text(";RAW_MQandDP=").number(sides[0].mapq_squares + sides[1].mapq_squares);
+        fields.text(",").number(sides[0].known() + sides[1].known());
     }
 }
 

@@ -136,16 +136,22 @@ impl<'a> Records<'a> {
         let inheritance = study.karyotype.at(position);
         let ploidy = inheritance.ploidy(sample.sex);
         let is_mitochondrial = inheritance == Inheritance::Mitochondrial;
-        let is_contested = evidence.is_contested(sites[0].offset);
-        let present = sites.iter().filter(|_| ploidy != Ploidy::Absent);
-        let present = present.filter(|site| !is_contested || are_unanimous(&site.alleles));
-        let records = present.filter_map(|site| Record::of(site, ploidy, is_mitochondrial));
-        let is_targeted = |record: &Record| {
-            study.targeted(position..position + 1) > 0
-                || study.targeted(record.locus(genome, position).extent()) > 0
+        let contested = evidence.contested.iter().find(|it| it.contains(&sites[0].offset));
+        let record_of = |is_withheld: bool| {
+            let present = sites.iter().filter(|_| ploidy != Ploidy::Absent);
+            let present = present
+                .filter(|it| is_withheld || contested.is_none() || are_unanimous(&it.alleles));
+            let records =
+                present.filter_map(|it| Record::of(it, ploidy, is_mitochondrial, is_withheld));
+            records.reduce(Record::merge)
         };
-        let Some(record) = records.reduce(Record::merge).filter(is_targeted) else {
-            if !is_contested {
+        let is_a_target = || study.targeted(position..position + 1) > 0;
+        let claimed = record_of(false)
+            .filter(|it| is_a_target() || study.targeted(it.locus(genome, position).extent()) > 0);
+        let withheld =
+            contested.filter(|_| claimed.is_none() && self.done <= position && is_a_target());
+        let Some(record) = claimed.or_else(|| withheld.and_then(|_| record_of(true))) else {
+            if contested.is_none() {
                 self.weigh_anew(origin, sites[0].offset, evidence);
             }
             return Ok(());
@@ -154,6 +160,17 @@ impl<'a> Records<'a> {
         self.end_block()?;
         let full_depth = self.thinning.undo(sites[0].offset, record.depth).round() as u32;
         let ploidy = self.subject.written(ploidy);
+        if let Some(Range { start, end }) = withheld {
+            let stretch = origin + u64::from(*start)..origin + u64::from(*end);
+            self.done = position + 1;
+            return Ok(record.withhold(
+                (position, stretch),
+                ploidy,
+                full_depth,
+                genome,
+                &mut self.out,
+            )?);
+        }
         let end = record.write(position, ploidy, full_depth, genome, &mut self.out)?;
         // As in GATK, no block starts within a deletion.
         self.done = self.done.max(end);

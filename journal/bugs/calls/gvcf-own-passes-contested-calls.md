@@ -1,0 +1,13 @@
+# A cohort of our own gVCFs passed calls near spliced copies
+
+**Showed.** Four people at 15x passed genotypes from their gVCFs that fail `PossibleCopy` from their reads, and `unreliable.bed` listed no such stretch.
+
+**Found by.** An independent test.
+
+**Cause.** The gVCF has only `GQ` 0 at a contested site, so the cohort did not know whose reads showed the allele. A filtered record would not do, since GenotypeGVCFs ignores FILTER.
+
+**Fix.** Such a site is a block of one base, whose INFO has the withheld record and its stretch. The importer hands both to the cohort. A first try withheld only sites with a hint of 10 decibels, and still passed four: what is left of a copy's reads is often fainter.
+
+**Test.** `foreign::a_cohort_of_gvcfs_filters_a_copys_differences_as_one_of_reads_does`.
+
+**Cost.** A line of about 200 bytes for each such site. A contested sample without a site is still `./.`, also under `--sites`.

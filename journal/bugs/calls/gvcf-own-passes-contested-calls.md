@@ -6,7 +6,7 @@
 
 **Cause.** The gVCF has only `GQ` 0 at a contested site, so the cohort did not know whose reads showed the allele. A filtered record would not do, since GenotypeGVCFs ignores FILTER.
 
-**Fix.** Such a site is a block of one base, whose INFO has the withheld record and its stretch. The importer hands both to the cohort. A first try withheld only sites with a hint of 10 decibels, and still passed four: what is left of a copy's reads is often fainter.
+**Fix.** Such a site is a block of one base, whose INFO has the withheld record and its stretch. The importer hands both to the cohort. In four seeds of that case, nothing passes any longer that fails `PossibleCopy` from reads. [A few true calls](../open/gvcfs-and-plink2-left-open.md) still pass that fail as a paralogue's.
 
 **Test.** `foreign::a_cohort_of_gvcfs_filters_a_copys_differences_as_one_of_reads_does`.
 

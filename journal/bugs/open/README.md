@@ -1,6 +1,6 @@
 # Open
 
-- [Three things that a gVCF does not tell, or plink2 cannot be told](gvcfs-and-plink2-left-open.md)
+- [What a gVCF does not tell, or plink2 cannot be told](gvcfs-and-plink2-left-open.md)
 - [Three steps still start from zero at each loss of the leader](leaders-last-steps-need-one-epoch.md)
 - [A key that outlasts the leader, or its own node, is never reduced](loss-discards-a-whole-wave.md)
 - [Indels in a repeat can make a sample an unsure carrier of another's SNP](neighbours-snp-leaves-an-unsure-carrier.md)

@@ -536,7 +536,7 @@ fn a_cohort_of_gvcfs_filters_a_copys_differences_as_one_of_reads_does() {
     cohort.shear("a", &cohort.chromosome(0..20_000, &[]), 30);
     cohort.shear("a", &copy.concat(), 15);
     // Too little is left of another's copy to be noticed.
-    cohort.shear("b", &cohort.chromosome(0..20_000, &[]), 10);
+    cohort.shear("b", &cohort.chromosome(0..20_000, &[]), 20);
     let strays = [9820..10_120, 9830..10_100].map(|it| cohort.chromosome(it, &snp));
     cohort.sequence("b", &strays.each_ref().map(String::as_str));
     assert_contested(&cohort, record_at(&cohort.call(Builtin, "--gvcf"), 9900));

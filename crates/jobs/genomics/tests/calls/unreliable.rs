@@ -181,6 +181,19 @@ fn a_hot_spot_whose_strays_are_as_deep_as_the_genome_keeps_its_homozygotes() {
 }
 
 #[test]
+#[should_panic(expected = "other calls pass from the gVCFs")]
+fn a_shallow_homozygote_beside_a_paralogue_fares_alike_from_its_gvcf() {
+    let (mut lab, differences) = (Lab::of_one_contig(), snps(ODD, 100));
+    lab.heterozygote("a", 0..GENOME, 30, &[]);
+    lab.copy("a", ODD, 30, &differences);
+    lab.copy("b", 0..GENOME, 9, &differences);
+    for sample in ["c", "d"] {
+        lab.heterozygote(sample, 0..GENOME, 15, &[]);
+    }
+    lab.call(Builtin, "");
+}
+
+#[test]
 fn the_relative_depth_is_that_before_thinning() {
     for depth in [150, 300, 600] {
         let (mut lab, own) = (Lab::of_one_contig(), snps_with_odd(1300));

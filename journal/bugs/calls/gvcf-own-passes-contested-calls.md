@@ -1,12 +1,12 @@
 # A cohort of our own gVCFs passed calls near spliced copies
 
-**Showed.** Four people at 15x passed genotypes from their gVCFs that fail `PossibleCopy` from their reads, and `unreliable.bed` listed no such stretch.
+**Showed.** Four people at 15x passed genotypes from their gVCFs that fail from their reads, and `unreliable.bed` listed no stretch as `PossibleCopy`.
 
 **Found by.** An independent test.
 
 **Cause.** The gVCF has only `GQ` 0 at a contested site, so the cohort did not know whose reads showed the allele. A filtered record would not do, since GenotypeGVCFs ignores FILTER.
 
-**Fix.** Such a site is a block of one base, whose INFO has the withheld record and its stretch. The importer hands both to the cohort. In four seeds of that case, nothing passes any longer that fails `PossibleCopy` from reads. [A few true calls](../open/gvcfs-and-plink2-left-open.md) still pass that fail as a paralogue's.
+**Fix.** Such a site is a block of one base, whose INFO has the withheld record and its stretch. The importer hands both to the cohort. Together with [the change to the filters](others-copies-filter-a-carrier.md), no more genotypes pass in six seeds of that case, and `unreliable.bed` has 780 stretches for the reads' 781.
 
 **Test.** `foreign::a_cohort_of_gvcfs_filters_a_copys_differences_as_one_of_reads_does`.
 

@@ -6,7 +6,7 @@
 **`1/1` opposite a deletion in a repeat.** The SNP may lie on one chromosome, or on both with the deletion further along the repeat. The records are the same, so the genotype stays as it is written. `AD` against the depth might tell, and was not tried.
 
 **Our own gVCFs beside a paralogue.** A sure carrier of ordinary depth keeps its variant from `DeepExcessHet` and `DeepImbalance`. A gVCF's `GQ` has no prior, so a homozygote of nine reads is sure there, and not from reads. A block's depth is coarser too.
-Four people at 15x, with spliced copies of 40 genes, passed 0 to 7 more genotypes from their gVCFs in six seeds. All were at true sites.
+So such a person's true variant may pass from the gVCFs alone.
 
 **plink2's names.** It knows sex chromosomes only as X and Y, so under `--allow-extra-chr` it counts a man's `NC_000023.11` twice. To rename the contig in the sites would part them from the reference, which annotation needs.
 It also has no way to take contigs named 96 to 99 for autosomes, and refuses those. `bcftools annotate --rename-chrs` mends both.

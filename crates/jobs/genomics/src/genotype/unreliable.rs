@@ -99,7 +99,7 @@ impl<'a> Judge<'a> {
     pub fn add_sites(&mut self, sample: usize, origin: u64, evidence: &Evidence) {
         let Some(witness) = self.witnesses.get_mut(&sample) else { return };
         witness.add_thinning(origin, &evidence.thinning);
-        // A spliced copy explains those that are contested, and its gVCF has none of them.
+        // A spliced copy explains those that are contested.
         for site in evidence.sites.iter().filter(|it| !evidence.is_contested(it.offset)) {
             let position = origin + u64::from(site.offset);
             let inheritance = self.study.karyotype.at(position);

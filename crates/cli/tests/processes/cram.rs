@@ -28,7 +28,7 @@ samtools quickcheck out/samples/{a,b,c}.cram
 for sample in a b c; do
     cmp <(cat $sample*.fq | reads) <(view -u out/samples/$sample.cram | samtools fastq - | reads)
     samtools index -o $sample.crai out/samples/$sample.cram
-    cmp <(zcat $sample.crai) <(zcat out/samples/$sample.cram.crai)
+    cmp <(zcat $sample.crai | sed 's/^-1\t0\t0/-1\t0\t1/') <(zcat out/samples/$sample.cram.crai)
 done
 cmp <(samtools dict ref.fa | grep ^@SQ | cut -f 1-4) <(view -H out/samples/a.cram | grep ^@SQ)
 test $(view -c -r a.L2 out/samples/a.cram) = 2000
@@ -136,7 +136,8 @@ for quality in '!' '"' '#'; do
 done
 "#;
 
-/// Three libraries have the same pairs under the same names, and one of them has them twice.
+/// Three libraries have the same pairs under the same names, and one of them has them twice. Separate files give them
+/// other names, or they would be copies.
 const READ_GROUPS: &str = r#"
 logstep simulate --output . --patients 1 --genome-size 20k --depth 10 && logstep index ref.fa
 for m in 1 2; do gzip -dc reads/*/*_R$m.fq.gz >$m.fq; done
@@ -144,7 +145,9 @@ import() { samtools import -1 1.fq -2 2.fq -o $1.bam "${@:2}"; }
 import a1 -r ID:a1 -r LB:A -r PL:dnbseq && import a2 -r ID:a2 -r LB:A && import b -r ID:b -r LB:B
 import none && import clash -r ID:a1 -r LB:C
 samtools merge -n -o all.bam a1.bam a2.bam b.bam none.bam
-samtools merge -n -o part1.bam a1.bam a2.bam && samtools merge -n -o part2.bam clash.bam b.bam
+samtools merge -n -o part1.bam a1.bam a2.bam
+samtools merge -n -O sam - clash.bam b.bam | sed '/^@/!s/^/x/' | samtools view -o part2.bam
+sed -i '1~4s/^@/@y/' [12].fq
 call() {
     printf '%s\n' patient,sample,lane,bam,fastq_1,fastq_2 "${@:2}" >$1.csv
     logstep call --reference ref.fa --samples $1.csv --output $1 --cram --nodes 2 --threads 1 --task-size 30KiB

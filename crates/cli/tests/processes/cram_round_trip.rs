@@ -134,7 +134,7 @@ for version in 3.0 3.1; do
         test $(od -An -j4 -N2 -tu1 $cram | xargs | tr ' ' .) = $version
         samtools view --reference ref.fa --input-fmt-option decode_md=0 -o $cram.sam $cram
         samtools index -o index $cram
-        cmp <(zcat index) <(zcat $cram.crai)
+        cmp <(zcat index | sed 's/^-1\t0\t0/-1\t0\t1/') <(zcat $cram.crai)
     done
 done
 for sample in binned forty any deep lone; do

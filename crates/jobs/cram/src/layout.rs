@@ -123,7 +123,10 @@ impl FromStr for Version {
 impl IndexEntry {
     /// Writes its line, given where the container lies. A `.crai` is those lines in gzip.
     pub fn write(&self, offset: u64, out: &mut impl Write) -> io::Result<()> {
-        let Self { contig, start, span, slice_offset, slice_bytes, .. } = self;
+        let Self { contig, start, span, slice_offset, slice_bytes, .. } = *self;
+        // The specification has readers ignore the span of unplaced reads, and asks for 0. But with that the htslib
+        // of pysam 0.24 finds only their last slice. samtools 1.16 writes 1 too.
+        let span = if contig < 0 { 1 } else { span };
         let line = format!("{contig}\t{start}\t{span}\t{offset}\t{slice_offset}\t{slice_bytes}\n");
         out.write_all(line.as_bytes())
     }

@@ -111,6 +111,7 @@ a MooseFS file server on one machine.
 - [Divergent haplotypes](divergent-haplotypes.md): guessed seeds, assembly and breakpoints, and what minibwa's index earns.
 - [Leading on real reads](real-reads.md): errors by their context, the lengths of repeats, and what a real trio showed.
 - [Reads that mislead](reads-that-mislead.md): noise that looked like a paralogue, fading strands, microbes and spliced copies.
+- [Copies of reads](copies-of-reads.md): finding lanes beside their BAM file, without refusing amplicons.
 - [Filters that cost calls](filters-that-cost-calls.md): what fading, satellite and the mask lose in ordinary people, and what they remove.
 - [Further copies](further-copies.md): one model of depth and ends in place of three rounds of rules, and a filter for what it cannot tell.
 - [Ordinary people](ordinary-people.md): what the filters about copies cost those who have none, and the rule that they must meet.

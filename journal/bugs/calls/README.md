@@ -99,3 +99,6 @@
 - [An example's order, quoted pedigrees, and a dead link under `verify`](three-small-faults-of-inputs.md)
 - [`simulate`, `demo` and `index` replaced the user's files](tools-replace-the-users-files.md)
 - [One person's third copy filtered their own variants, and their relatives'](trisomy-filters-relatives.md)
+- [Lanes and a BAM file of the same reads counted twice](lanes-and-their-bam-count-twice.md)
+- [One usable base ended the check for placeholder qualities](placeholder-qualities-pass-after-cat.md)
+- [pysam found few of a CRAM file's unplaced reads](pysam-finds-few-unmapped-reads.md)

@@ -7,8 +7,7 @@
 **Cause.** [Twins](new-call-file-listed-twice-through-link.md) were told by their first batch, which depends on the format, the order and the slicing.
 
 **Fix.** Each task also sends the sum of a hash of each read's name and bases. The sample's reducer adds those up for each lane, and compares them (`campaign/twins.rs`).
-Lanes that only share some reads are still found only if they start alike, and copies under other read names are not. A sample of hashes would find
-more, but would refuse sound lanes of amplicons whose reads are merely numbered.
+Lanes that only share some reads are now found [by a sample of their names](../../copies-of-reads.md). Copies under other read names are not.
 
 **Test.** `bam_input::a_lane_that_comes_again_in_another_format_and_order_never_counts_twice`.
 

@@ -370,6 +370,70 @@ fn a_lane_that_comes_again_in_another_format_and_order_never_counts_twice() {
 }
 
 #[test]
+fn nor_do_lanes_beside_one_file_of_them_all_whatever_its_library() {
+    let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
+    job.sh("logstep simulate --output . --patients 1 --genome-size 60k --depth 10 --task-pairs 200 &&
+            logstep index ref.fa && for m in 1 2; do gzip -dc reads/*/*_R$m.fq.gz | cut -c -120 >$m.fq; done &&
+            samtools import -1 1.fq -2 2.fq -r ID:x -r LB:A | samtools collate -o in.bam - scratch");
+    let write_sheet = |library: &str, more: &str| {
+        job.reset();
+        let lanes = format!("p,s,{library},reads/*/*_R1.fq.gz,reads/*/*_R2.fq.gz,");
+        job.write(
+            "sheet.csv",
+            format!("patient,sample,library,fastq_1,fastq_2,bam\n{lanes}\n{more}"),
+        );
+    };
+    for options in ["--serial", "--nodes 2 --task-size 50KiB"] {
+        write_sheet("", "p,s,,,,in.bam\n");
+        job.run(options)
+            .assert_refused(&["in.bam and reads/", "two libraries would count them twice"]);
+    }
+    write_sheet("A", "p,s,,,,in.bam\n");
+    job.run("--serial --keep-duplicates")
+        .assert_refused(&["--keep-duplicates would count them twice"]);
+    // In one library they are duplicates, as the warning says.
+    let depths = [("p,s,,,,in.bam\n", true), ("", false)].map(|(more, has_warning)| {
+        write_sheet("A", more);
+        let exit = job.run("--serial");
+        exit.assert_success();
+        assert_eq!(exit.stderr.contains("come twice"), has_warning, "{}", exit.stderr);
+        job.sh("awk 'NR == 2 { print $5 }' out/qc.tsv").trim().parse::<f64>().unwrap()
+    });
+    assert!(depths[0] < 1.1 * depths[1], "{depths:?}");
+}
+
+#[test]
+fn placeholder_qualities_are_refused_though_some_reads_have_true_ones() {
+    let job =
+        Job::new().args("logstep call --reference ref.fa --samples sheet.csv --serial".split(' '));
+    job.sh(r#"logstep simulate --output . --patients 1 --genome-size 20k --depth 20 && logstep index ref.fa &&
+              for m in 1 2; do gzip -dc reads/*/*_R$m.fq.gz >true_$m.fq; done"#);
+    let fastq = "patient,sample,fastq_1,fastq_2\np,s,1.fq,2.fq\n";
+    let set_qualities = |[first, second]: [&str; 2], to: char| {
+        job.reset();
+        job.sh(&format!(
+            "sed '{first}s/./{to}/g' true_1.fq >1.fq; sed '{second}s/./{to}/g' true_2.fq >2.fq"
+        ));
+    };
+    job.write("sheet.csv", fastq);
+    // Two runs were joined, or one mate's file has them.
+    for (lines, to) in [(["404~4"; 2], '"'), (["404~4"; 2], '#'), (["/none/", "4~4"], '!')] {
+        set_qualities(lines, to);
+        job.run("").assert_refused(&["1.fq", "placeholders"]);
+    }
+    // A mate has failed, or a few reads have.
+    for (lines, to) in [(["/none/", "4~4"], '#'), (["4~400"; 2], '!')] {
+        set_qualities(lines, to);
+        job.run("").assert_success();
+    }
+    // The read groups of a sorted file alternate.
+    set_qualities(["4~12"; 2], '"');
+    job.sh("samtools import -1 1.fq -2 2.fq -o in.bam");
+    job.write("sheet.csv", "patient,sample,bam\np,s,in.bam\n");
+    job.run("").assert_refused(&["in.bam", "placeholders"]);
+}
+
+#[test]
 fn a_cram_file_without_names_that_comes_again_with_another_header_never_counts_twice() {
     let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
     job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 20 && logstep index ref.fa &&

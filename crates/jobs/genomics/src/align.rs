@@ -23,6 +23,7 @@ pub use self::{router::Router, splits::Splits};
 use crate::{
     crew::Crew,
     fastq::{Batch, Reads},
+    witnesses::Chosen,
 };
 
 /// The report's counter for each [`Method`](logstep_align::Method).
@@ -32,12 +33,13 @@ const METHOD_COUNTERS: [&str; 3] = ["reads_by_proof", "reads_by_search", "reads_
 pub const INSERT: InsertSize = InsertSize { mean: 400, deviation: 250, least: 1, most: 1500 };
 
 /// Hashes of the names and bases of a task's reads.
-#[derive(Clone, Copy)]
+#[derive(Default)]
 pub struct Hashes {
     /// That of its first batch.
     pub opening: u64,
     /// The sum of each read's. Over a lane's tasks, it depends on no order, format or slicing.
     pub sum: u64,
+    pub witnesses: Chosen,
 }
 
 /// One lane on its way through the aligner.
@@ -63,7 +65,7 @@ impl<'a> Task<'a> {
         let outlet = Mutex::new(Outlet {
             router,
             batches: 0,
-            hashes: Hashes { opening: 0, sum: 0 },
+            hashes: Hashes::default(),
             align_cpu_ns: 0,
             reads_by_method: [0; 3],
             error: None,
@@ -129,6 +131,7 @@ impl<'a> Task<'a> {
             outlet.hashes.opening = hash;
         }
         outlet.hashes.sum = outlet.hashes.sum.wrapping_add(hash);
+        outlet.hashes.witnesses.add(&worker.batch);
         outlet.batches += 1;
         outlet.align_cpu_ns += cpu_ns;
         self.turn_taken.notify_all();

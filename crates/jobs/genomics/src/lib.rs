@@ -41,6 +41,7 @@ mod qc;
 mod sieve;
 mod study;
 mod vcf;
+mod witnesses;
 
 use logstep_caller::{evidence, haplotype, pile, pileup};
 use logstep_reads::{allele, lanes, read};

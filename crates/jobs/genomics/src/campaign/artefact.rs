@@ -50,7 +50,7 @@ pub struct Origin {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Counts {
     pub tally: Tally,
-    /// The paths of two lanes that have the same reads, or start with them, if any do.
+    /// The paths of two lanes that have the same reads, wholly or in part, if any do.
     pub twins: Option<[String; 2]>,
 }
 

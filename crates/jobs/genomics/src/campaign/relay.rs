@@ -9,7 +9,7 @@ use anyhow::ensure;
 use logstep_api::{BadGroup, Context, Emit, Result, Values};
 
 use super::{
-    artefact::{self, Counts, Origin, Piece},
+    artefact::{self, Origin, Piece},
     reuse,
     twins::{Lanes, Mark, Note},
 };
@@ -22,6 +22,7 @@ use crate::{
     qc::Tally,
     sheet::{Digest, Inventory, Lane, Version},
     slice::Slice,
+    witnesses::{Hearing, Twins},
 };
 
 /// Reused evidence is cut into keys of about so many windows, so that many reducers share it.
@@ -55,6 +56,9 @@ const INPUT_REFERENCE: u64 = IMPORT + 1;
 const STRETCHES: u64 = 1 << 8;
 const IN_PLACE: u64 = STRETCHES + 1;
 
+/// That of the first possible [`Witness`](crate::witnesses::Witness). They go by their names.
+const WITNESSES: u64 = 1 << 62;
+
 /// That of the first possible [`Mark`].
 const MARKS: u64 = 1 << 63;
 
@@ -63,6 +67,9 @@ const MARKS: u64 = 1 << 63;
 pub fn note_reads(lane: &Lane, slice: Slice, hashes: &[Hashes], out: &mut dyn Emit) -> Result<()> {
     let (key, path) =
         (ReadKey::Tally { sample: lane.sample }.encode(), lane.files[0].0.to_string_lossy());
+    for (name, witness) in hashes.iter().flat_map(|it| it.witnesses.iter()) {
+        out.emit_ordered(&key, WITNESSES + (name >> 2), &postcard::to_stdvec(&(&path, witness))?)?;
+    }
     if slice.count == 1 {
         let sum = hashes.iter().map(|it| it.sum).reduce(u64::wrapping_add);
         let all = hashes.iter().map(|it| it.opening).chain(sum);
@@ -71,7 +78,7 @@ pub fn note_reads(lane: &Lane, slice: Slice, hashes: &[Hashes], out: &mut dyn Em
             out.emit_ordered(&key, MARKS + it.rank(), &postcard::to_stdvec(&it)?)
         });
     }
-    hashes.iter().try_for_each(|&Hashes { opening, sum }| {
+    hashes.iter().try_for_each(|&Hashes { opening, sum, .. }| {
         let note =
             Note { lane: path.to_string(), opening: (slice.index == 0).then_some(opening), sum };
         out.emit_ordered(&key, NOTE, &postcard::to_stdvec(&note)?)
@@ -194,9 +201,10 @@ pub fn sum_tallies(
     artefact: &artefact::Writer,
     out: &mut dyn Emit,
     cx: &Context,
-) -> Result<Counts> {
+) -> Result<(Tally, Option<Twins>)> {
     let (mut tally, mut seams, mut cram) = (Tally::default(), Wrapping(0), None);
     let (mut lanes, mut origin) = (Lanes::default(), Origin { maker, original: None });
+    let mut hearing = Hearing::default();
     while let Some(pair) = values.next_pair()? {
         match pair.order {
             INVENTORY => artefact.add(Piece::Inventory, pair.value, out)?,
@@ -214,6 +222,10 @@ pub fn sum_tallies(
             }
             SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
             NOTE => lanes.add_note(postcard::from_bytes(pair.value)?),
+            WITNESSES..MARKS => {
+                let (lane, witness) = postcard::from_bytes(pair.value)?;
+                hearing.add(pair.order, lane, witness);
+            }
             MARKS.. => lanes.add_mark(postcard::from_bytes(pair.value)?),
             _ => tally += postcard::from_bytes(pair.value)?,
         }
@@ -229,5 +241,5 @@ pub fn sum_tallies(
         reuse::take_cram(&cram, tally.files, (slot, sample), cx)?;
     }
     artefact.add_origin(&origin, out)?;
-    Ok(Counts { tally, twins: lanes.twins() })
+    Ok((tally, hearing.twins(lanes.twins())))
 }

@@ -1,7 +1,7 @@
 //! Finds two lanes of a sample that have the same reads.
 //!
 //! Equal sums show a copy in any order or format. Equal openings show one that was cut short or
-//! added to.
+//! added to. They are proof for lanes of any size and kind. [Witnesses](crate::witnesses) find other overlaps.
 //!
 //! A sample may have millions of lanes, and most are then read by one task each. Those send each hash as a [`Mark`],
 //! which the shuffle puts in order. So only the [`Note`]s of the other lanes are held in memory.

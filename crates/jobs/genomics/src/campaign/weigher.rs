@@ -18,6 +18,7 @@ use crate::{
     pileup::Pileup,
     sieve::{RegionReads, Sieve},
     study::Study,
+    witnesses::Twins,
 };
 
 /// Reduces a range of keys, which are all one sample's.
@@ -81,7 +82,7 @@ impl<'a> Weigher<'a> {
             ReadKey::Marks { sample, .. } => bam::marks::check(sample, values),
             ReadKey::Tally { sample: slot } => {
                 let sample = &self.study.in_slot(slot, self.cx)?.name;
-                let Counts { tally, twins } = relay::sum_tallies(
+                let (tally, twins) = relay::sum_tallies(
                     (slot, sample),
                     self.maker.clone(),
                     values,
@@ -89,23 +90,29 @@ impl<'a> Weigher<'a> {
                     out,
                     self.cx,
                 )?;
-                // Otherwise the second copy of each read is dropped as a duplicate.
-                if let Some([one, other]) = twins.as_ref().filter(|_| self.sieve.keeps_duplicates())
-                {
-                    let kept =
-                        if self.maker.has_kept_alignments() { "alignments" } else { "duplicates" };
-                    let cause = format!(
-                        "sample {sample}: {one} and {other} have the same reads, or start with them, and \
-                         --keep-{kept} would count them twice. Take one of them out of the sheet, and \
-                         run again with --overwrite"
-                    );
+                if let Some(cause) = twins.as_ref().and_then(|it| self.refusal_of(sample, it)) {
                     bail!(BadGroup { slot, cause });
                 }
                 self.sieve.tally += tally;
-                self.twins = twins;
+                self.twins = twins.map(|it| it.lanes);
                 Ok(())
             }
         }
+    }
+
+    /// Why a `sample` that has these `twins` is refused, unless the second copy of each read is dropped as a duplicate.
+    fn refusal_of(&self, sample: &str, twins: &Twins) -> Option<String> {
+        let culprit = match (self.sieve.keeps_duplicates(), self.maker.has_kept_alignments()) {
+            (true, true) => "--keep-alignments",
+            (true, false) => "--keep-duplicates",
+            (false, _) if twins.are_of_two_libraries => "their two libraries",
+            (false, _) => return None,
+        };
+        let [one, other] = &twins.lanes;
+        Some(format!(
+            "sample {sample}: {one} and {other} have the same reads, wholly or in part, and {culprit} \
+             would count them twice. Take one of them out of the sheet, and run again with --overwrite"
+        ))
     }
 
     /// Weighs a region's reads. [`send`](Self::send) must follow.

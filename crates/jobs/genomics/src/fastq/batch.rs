@@ -36,6 +36,7 @@ struct Layout {
     bases: Range<usize>,
     qualities: usize,
     origin: ReadOrigin,
+    hash_of_name: u64,
 }
 
 /// Where a record's lines lie in the text, without their ends.
@@ -61,10 +62,15 @@ impl Batch {
         self.hash
     }
 
+    /// The hash of each read's name, in order.
+    pub(crate) fn hashes_of_names(&self) -> impl Iterator<Item = u64> {
+        self.reads.iter().map(|it| it.hash_of_name)
+    }
+
     /// Read number `index`, which must exist.
     #[inline(always)]
     pub fn get(&self, index: usize) -> Read<'_> {
-        let Layout { name, bases, qualities, origin } = &self.reads[index];
+        let Layout { name, bases, qualities, origin, .. } = &self.reads[index];
         Read {
             name: &self.buffer[name.clone()],
             bases: &self.buffer[bases.clone()],
@@ -204,8 +210,11 @@ impl Batch {
         }
         // Comments count only where they are most of the text.
         self.weight += (name.len() + 1 + 2 * bases.len()).max((title.len() + plus.len()) / 4);
-        self.reads.push(Layout { name, bases, qualities: qualities.start, origin });
-        self.hash = self.hash.wrapping_add(hash_of(self.get(self.len() - 1)));
+        let hash_of_name =
+            hash_of_name(&self.buffer[name.clone()], &self.buffer[qualities.clone()]);
+        let hash = hash_of_name.wrapping_mul(hash_of_bases(&self.buffer[bases.clone()]) | 1);
+        self.hash = self.hash.wrapping_add(hash);
+        self.reads.push(Layout { name, bases, qualities: qualities.start, origin, hash_of_name });
     }
 
     /// Puts bases in upper case, and `N` in place of the signs that SAM allows.
@@ -245,11 +254,10 @@ fn is_no_quality(letter: u8) -> bool {
 }
 
 #[inline(always)]
-fn hash_of(read: Read) -> u64 {
+fn hash_of_name(name: &[u8], qualities: &[u8]) -> u64 {
     // A made-up name differs between two copies of a file.
-    let is_made_up = read.name.starts_with(logstep_cram::MADE_UP_NAME.as_bytes());
-    let name = xxh3_64(if is_made_up { read.qualities } else { read.name });
-    name.wrapping_mul(hash_of_bases(read.bases) | 1)
+    let is_made_up = name.starts_with(logstep_cram::MADE_UP_NAME.as_bytes());
+    xxh3_64(if is_made_up { qualities } else { name })
 }
 
 /// They are added up first, as numbers of 16 letters that each have their own weight. That is far quicker.

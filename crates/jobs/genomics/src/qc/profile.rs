@@ -18,7 +18,7 @@ use crate::{
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Profile {
     pub tally: Tally,
-    /// The paths of two lanes that have the same reads, or start with them, if any do.
+    /// The paths of two lanes that have the same reads, wholly or in part, if any do.
     pub twins: Option<[String; 2]>,
     /// Whether `--cnv` has found its depth too low or too uneven.
     pub lacks_copy_numbers: bool,

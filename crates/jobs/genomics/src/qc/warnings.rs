@@ -105,7 +105,7 @@ fn is_deep(pair: &Pair, profiles: &[Profile]) -> bool {
 pub fn of_twins((Sample { name, .. }, profile): (&Sample, &Profile)) -> Option<String> {
     let [one, other] = profile.twins.as_ref()?;
     Some(format!(
-        "sample {name}: {one} and {other} have the same reads, or start with them, so those \
+        "sample {name}: {one} and {other} have the same reads, wholly or in part, so those \
          come twice, and the copies are taken for duplicates. Unless that is meant, \
          take one of them out of the sheet"
     ))

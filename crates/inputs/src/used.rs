@@ -22,6 +22,7 @@
 //! used/launch-ID/*.accepted       the edits that later launches have accepted
 //! used/launch-ID/shared/          copies of the small shared files, until the output is in place
 //! used/work-ID/environment        the variables, until the output is in place
+//! used/work-ID/*.varies           one for each of them in which the first hosts differed, as long
 //! used/work-ID/*.dissent          what hosts have found whose attempts did not count
 //! used/work-ID/*.sum              the checksums of large files
 //! used/work-ID/*.met              one for each path of which attempts have met two versions
@@ -76,6 +77,7 @@ pub use self::{
     last_check::check_agreement,
     review::{Review, changes_since_finished},
     table::Table,
+    variables::note_hosts_variables,
 };
 use self::{
     comparer::Comparer, search_paths::SearchPaths, unfenced::Unfenced, working_folder::Listed,

@@ -176,6 +176,11 @@ impl JobRuntime {
         if node_state.spec.options.series.is_some() {
             logstep_state::ownership::guard_outer(&node_state.spec.state)?;
         }
+        if let Err(error) = used::note_hosts_variables(&node_state.spec, &files.anchor, plan.launch)
+        {
+            // Its tasks fail too, if that lasts. Any other host's note may do.
+            tracing::debug!("cannot note this host's variables: {error:#}");
+        }
         let runtime = Arc::new(Self {
             use_table: used::Table::of(&node_state.spec, Some((files.anchor.clone(), plan.launch))),
             group_overhead: node_state.spec.job.group_overhead(&dir),

@@ -107,3 +107,5 @@
 - [One failed call delivered a folder twice](failed-sync-delivers-a-folder-twice.md)
 - [Folders that had been taken away were delivered again after a repair](taken-folder-returns-after-a-repair.md)
 - [An upgrade alone had `--overwrite` discard a campaign](upgrade-discards-work-that-listed-tmp.md)
+- [A variable of each host's profile had `--overwrite` discard all work at a resume](hosts-own-variable-bars-an-overwrite.md)
+- [A new file in `/tmp` had `--overwrite` align all samples again](new-file-in-tmp-discards-alignments.md)

@@ -6,8 +6,8 @@
 
 **Cause.** That release has not kept the listing, which bars a resume, and whatever did so was a reason to overwrite.
 
-**Fix.** It is refused under `--overwrite` too, with the option that lets it go on.
+**Fix.** It is refused under `--overwrite` too, with the option that lets it go on. That is also said if `/tmp` had changed under its tasks, which gave "cannot read /tmp: unsupported".
 
 **Test.** `tasks_that_have_listed_tmp_under_4d26361e_get_no_others_beside_them_without_the_users_word`, under `upgrades`.
 
-**Cost.** Each resume of such a job needs `--assume-unchanged /tmp`.
+**Cost.** Such a job needs `--assume-unchanged /tmp`, until a launch with that has saved work.

@@ -482,3 +482,23 @@ fn a_new_file_in_a_listed_tmp_has_the_command_run_again_and_a_purge_does_not() {
     assert_eq!(run(), "");
     assert_eq!(job.sh("cat out/samples/*/n/all | xargs"), "1 2 1 2\n");
 }
+
+#[test]
+fn nor_does_such_a_file_have_overwrite_align_an_unfinished_jobs_samples_again() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = with_command(
+        "n=echo {sample} >>ran; find /var/tmp -name '*.txt' | sort | xargs cat >{out}/all; test {sample} = A -o -e go",
+    );
+    let mount = r#"mount --bind staged /var/tmp && exec "$@""#;
+    let wrapper = ["unshare", "--mount", "sh", "-c", mount, "sh"];
+    let run = || job.start_under(&wrapper, "--overwrite --keep-going").wait();
+    job.sh("sh sheet A B; mkdir staged; echo 1 >staged/first.txt");
+    run().assert_refused(&["sample B"]);
+    job.sh("touch go; echo 2 >staged/second.txt");
+    let exit = run();
+    exit.assert_success();
+    assert!(!exit.stderr.contains("discards"), "{}", exit.stderr);
+    assert_eq!(job.sh("cat out/samples/*/n/all | xargs"), "1 2 1 2\n");
+}

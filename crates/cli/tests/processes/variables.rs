@@ -181,6 +181,17 @@ fn hosts_that_differ_in_their_locale_can_resume_their_job() {
 }
 
 #[test]
+fn nor_does_overwrite_take_their_difference_for_a_change() {
+    let (job, hosts) = (four_tasks("cat", "touch fail-3"), Job::loopback_hosts(2));
+    for host in start_both(&job, &hosts, "--keep-going --overwrite") {
+        host.wait().assert_refused(&["task 3"]);
+    }
+    job.sh("rm fail-3 ran");
+    job.finish(start_both(&job, &hosts, "--overwrite"));
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
 fn a_host_that_joins_late_works_with_the_jobs_variables() {
     let map = "env | sed -n s/^WINDO.=//p >draft-$HOST; mv draft-$HOST at-$HOST; until [ -e go ]; do sleep 0.1; done";
     let (job, hosts) = (Job::numbered(40, map, ""), Job::loopback_hosts(2));

@@ -106,8 +106,10 @@ impl<'a> Examiner<'a> {
         let stands_as = |version| Ok(Finding::Stands(vec![Use { path: path.clone(), version }]));
         let is_former = matches!(used.version, Version::Former(_) | Version::Updated);
         let was_met = |found: &Version| meetings.include(path, found);
-        // This spares a look at storage.
-        if is_former && !was_met(&Version::Absent)? && !was_met(&Version::Folder)? {
+        // This spares a look at storage, which could not answer for a listing of 4d26361e's.
+        if super::first_listings::has_no_names(&used)
+            || is_former && !was_met(&Version::Absent)? && !was_met(&Version::Folder)?
+        {
             return stands_as(used.version.clone());
         }
         let now = self.present_version(&used)?;

@@ -42,6 +42,8 @@ pub struct Saved {
     used: HashSet<OsString>,
     /// The folders of which 4d26361e has recorded only what some patterns found, by rules of its own.
     unknown: BTreeSet<PathBuf>,
+    /// Whether a mapper has listed any, and not only reducers.
+    pub are_of_mappers: bool,
 }
 
 /// The files that have come since, and that tasks would not see.
@@ -118,11 +120,13 @@ impl FirstListings {
 
 impl Saved {
     /// Takes in any use.
-    pub fn add(&mut self, used: &Use) {
+    pub fn add(&mut self, Entry { used, is_of_reducer }: &Entry) {
         let is_such = |path: &Path| temporary_folders::ALL.values().any(|it| it == path);
-        if matches!(used.version.as_found(), Version::Answer(Question::Names(_), _)) {
+        if has_no_names(used) {
+            self.are_of_mappers |= !is_of_reducer;
             self.unknown.insert(portable::path_of(&used.path).to_path_buf());
         } else if matches!(used.version, Version::Former(_)) && is_such(&used.path) {
+            self.are_of_mappers |= !is_of_reducer;
             self.listings.add(used);
         } else if used.version.is_read() {
             let top = used.path.ancestors().find(|it| it.parent().is_some_and(is_such));
@@ -165,6 +169,11 @@ impl Saved {
         }
         Ok(news)
     }
+}
+
+/// Whether it is a listing as 4d26361e has recorded it.
+pub fn has_no_names(used: &Use) -> bool {
+    matches!(used.version.as_found(), Version::Answer(Question::Names(_), _))
 }
 
 fn not_kept(folder: &Path) -> String {

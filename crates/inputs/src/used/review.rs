@@ -178,6 +178,15 @@ impl Review {
                 )?;
             }
         }
+        if let Some(of_hosts) =
+            variables.as_ref().map(|it| &it.of_hosts).filter(|it| !it.is_empty())
+        {
+            warnings.push(format!(
+                "the job's hosts differ in these variables, and all tasks go on with the values that it began \
+                 with: {}. Give --host-var for one that may differ",
+                listed(of_hosts.clone()).join(", ")
+            ));
+        }
         if let Some(other_variables) = variables.map(|it| it.others).filter(|it| !it.is_empty()) {
             warnings.push(format!(
                 "the job goes on with the variables that it began with, though these now differ: {}. \
@@ -233,7 +242,10 @@ impl Review {
         let compare = |mut entries: Vec<Entry>| {
             entries.retain(|it| {
                 let is_needed = if it.is_of_reducer { self.reducers.is_some() } else { true };
-                is_needed && seen.insert(hash_of(&postcard::to_stdvec(it).ok()))
+                // The next launch lists that folder itself, so the user is asked only once.
+                let is_vouched_for = first_listings::has_no_names(&it.used)
+                    && comparer.trust.assumes(&portable::path_of(&it.used.path));
+                is_needed && !is_vouched_for && seen.insert(hash_of(&postcard::to_stdvec(it).ok()))
             });
             let findings = parallel::map(&entries, |it| {
                 let used = large_files::with_sum(&work, it.used.clone())?;
@@ -241,7 +253,7 @@ impl Review {
                     .map_or_else(|| examiner.examine(&used), |it| Ok(Finding::Differs(it)))
             });
             entries.iter().filter(|_| is_finished).for_each(|it| self.sought.add(&it.used));
-            entries.iter().for_each(|it| self.temporary_folders.add(&it.used));
+            entries.iter().for_each(|it| self.temporary_folders.add(it));
             for (Entry { used, is_of_reducer }, finding) in entries.into_iter().zip(findings) {
                 let carried =
                     if is_of_reducer { self.reducers.as_mut() } else { Some(&mut self.mappers) };
@@ -290,8 +302,18 @@ impl Review {
             compared => self.differences.extend(compared?.map(|(_, how)| how)),
         }
         let news = self.temporary_folders.news(&spec.state, &comparer)?;
-        self.differences.extend(news.wanted.into_iter().take(MOST_DIFFERENCES));
-        self.unlisted = news.others;
+        let has_news = !(news.wanted.is_empty() && news.others.is_empty());
+        if has_news
+            && spec.options.overwrite
+            && !is_finished
+            && !self.temporary_folders.are_of_mappers
+        {
+            // The reducers start again with a new listing, and the mappers' work stands.
+            (self.reducers, self.temporary_folders.listings) = Default::default();
+        } else {
+            self.differences.extend(news.wanted.into_iter().take(MOST_DIFFERENCES));
+            self.unlisted = news.others;
+        }
         if !is_finished {
             self.of_upgrade.extend(self.temporary_folders.unknown(&comparer));
             self.differences.extend_from_slice(&self.of_upgrade);

@@ -1,12 +1,21 @@
 //! Holding a launch's variables against those that the saved work began with.
 
-use std::{os::unix::ffi::OsStrExt, path::Path};
+use std::{
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use logstep_api::{Environment, Watching};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use logstep_io::fs;
+use logstep_state::JobSpec;
+use logstep_store::{
+    anchor::Anchor,
+    storage::{patiently, refresh},
+};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Head, working_folder};
+use super::{ENVIRONMENT, Head, find_head, journal, work_folder, working_folder};
 
 /// The environment that a launch goes on in.
 pub struct Resumed {
@@ -15,6 +24,8 @@ pub struct Resumed {
     pub has_moved: bool,
     /// The names of the variables that this process has otherwise.
     pub others: Vec<String>,
+    /// Those that no command names, and in which the work's first hosts differed too. They are not among the `others`.
+    pub of_hosts: Vec<String>,
 }
 
 impl Resumed {
@@ -39,9 +50,46 @@ impl Resumed {
             );
         }
         let environment = frozen.following(own, head.working.as_ref(), &working_folder());
-        let others = environment.differences(own, &watching.variables);
-        Ok(Some(Self { has_moved: environment != frozen, environment, others }))
+        let (mut others, mut of_hosts) = (Vec::new(), Vec::new());
+        refresh(&work_folder(state, head.work));
+        for name in environment.differences(own, &watching.variables) {
+            let is_named = watching.variables.words.contains(&name);
+            match !is_named && is_there(&sign_of(state, head, &name))? {
+                true => of_hosts.push(name),
+                false => others.push(name),
+            }
+        }
+        Ok(Some(Self { has_moved: environment != frozen, environment, others, of_hosts }))
     }
+}
+
+/// If this `launch` has begun the work, notes the variables that this host has otherwise than its planner. Those come
+/// from the hosts' profiles, so another value at a resume is no change of the user's.
+pub fn note_hosts_variables(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<()> {
+    let Some(Watching { environment: Some(own), variables, .. }) = spec.job.watching() else {
+        return Ok(());
+    };
+    let Some(head) = find_head(&spec.state, launch)?.filter(|it| it.work == launch) else {
+        return Ok(());
+    };
+    let frozen = super::load_environment(&head.environment_file(&spec.state))?;
+    for name in frozen.iter().flat_map(|it| it.differences(&own, &variables)) {
+        let sign = sign_of(&spec.state, &head, &name);
+        if !is_there(&sign)? {
+            journal::create(anchor, &sign, &[])?;
+        }
+    }
+    Ok(())
+}
+
+/// The empty file that stands for such a variable.
+fn sign_of(state: &Path, head: &Head, name: &str) -> PathBuf {
+    let digest = xxh3_64(name.as_bytes());
+    work_folder(state, head.work).join(format!("{ENVIRONMENT}.{digest:016x}.varies"))
+}
+
+fn is_there(sign: &Path) -> Result<bool> {
+    patiently(|| fs::try_exists(sign)).with_context(|| fs::unreadable(sign))
 }
 
 /// Those of the named variables, as this process has them.

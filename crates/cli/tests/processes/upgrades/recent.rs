@@ -182,6 +182,8 @@ fn no_task_lists_tmp_beside_those_of_d638dbd3_without_the_users_word() {
 fn tasks_that_have_listed_tmp_under_4d26361e_get_no_others_beside_them_without_the_users_word() {
     let Some(project) = Project::unpack_with_todays_build("4d26361e", "stream") else { return };
     let stream = STREAM.replace("sh map.sh", "ls /tmp/*.staged >/dev/null 2>&1; sh map.sh");
+    // That release left this sign if two attempts had met other names in /tmp.
+    project.sh("cd listing.state/used/work-* && touch 253e659d360ee99e-present.met");
     for option in ["", "--overwrite"] {
         let said = project.sh(&format!("! {AS_BEFORE} {stream} --output listing {option} 2>&1"));
         assert!(said.contains("--assume-unchanged /tmp"), "{said}");

@@ -546,6 +546,7 @@ impl EventLoop {
         self.workload.check_command(&opening.launch)?;
         let mut hosts = opening.view.hosts.iter().enumerate();
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
+            self.storage_threads.handle_joining(opening.launch.id);
             if index == 0 {
                 self.progress_reporter.lead(self.conduct.entered(), &opened);
                 let means = Means {

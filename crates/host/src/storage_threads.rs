@@ -84,6 +84,7 @@ pub(super) struct StorageThreads {
     planning_since: Arc<Mutex<Option<Instant>>>,
     /// The latest view that this host has entered.
     entered: Arc<Mutex<ViewId>>,
+    joined: Arc<Mutex<Option<u64>>>,
 }
 
 /// A sign of life, for the state folder.
@@ -106,6 +107,8 @@ pub(super) struct LogClient {
     planning_since: Arc<Mutex<Option<Instant>>>,
     /// The latest view that this host has entered.
     entered: Arc<Mutex<ViewId>>,
+    /// The latest launch of which it has been a member, though it may have been dropped since.
+    joined: Arc<Mutex<Option<u64>>>,
     /// The launch that `--overwrite` applies to: the latest when this host started. Any later one is
     /// of a newer command, which a host that was paused must not undo.
     overwritable: Arc<Mutex<Option<u64>>>,
@@ -161,7 +164,7 @@ impl StorageThreads {
         let launches =
             hidden_folder::keep(log_client.workload.state(), Arc::clone(&log_client.planned))?;
         let planning_since = Arc::clone(&log_client.planning_since);
-        let entered = Arc::clone(&log_client.entered);
+        let (entered, joined) = (Arc::clone(&log_client.entered), Arc::clone(&log_client.joined));
         serve("log", request_queue, move |request| {
             *busy_since.lock() = Some(Instant::now());
             let is_proposal = matches!(request, LogRequest::Propose(..));
@@ -189,7 +192,7 @@ impl StorageThreads {
                 Err(error) => Event::Fatal(error),
             });
         })?;
-        Ok(Self { log_requests, probes, signs, launches, planning_since, entered })
+        Ok(Self { log_requests, probes, signs, launches, planning_since, entered, joined })
     }
 
     pub fn ask(&self, request: LogRequest) {
@@ -205,6 +208,11 @@ impl StorageThreads {
     /// Ends any planning of a view up to this one. As a member, this host may have to propose the next.
     pub fn handle_entry(&self, view_id: ViewId) {
         *self.entered.lock() = view_id;
+    }
+
+    /// Notes that this host is a member of a `launch`.
+    pub fn handle_joining(&self, launch: u64) {
+        *self.joined.lock() = Some(launch);
     }
 
     pub fn probe(&self) {
@@ -237,6 +245,7 @@ impl LogClient {
             placement: None,
             planning_since: Arc::default(),
             entered: Arc::default(),
+            joined: Arc::default(),
             overwritable: Arc::default(),
             began: Instant::now(),
             began_unix_ms: unix_ms(),
@@ -642,9 +651,11 @@ impl LogClient {
                 Some(spec) => planning::check_can_resume(spec, launch)?,
             }
         }
+        let joined = *self.joined.lock();
         if let Some(sealed) = self.epoch_log.sealed()
             && let Some(opened) = self.epoch_log.opened()
-            && let has_taken_part = self.is_named_in(opened.as_ref())
+            && let has_taken_part =
+                (joined == Some(opened.opening.launch.id) || self.is_named_in(opened.as_ref()))
             && let Some(spec) = self.workload.job()
             && let finish = (|| {
                 last_check::showing(&spec.state, |traffic| {

@@ -105,3 +105,4 @@
 - [A call that NFS repeats failed the job on every host](repeated-call-fails-all-hosts.md)
 - [A short outage, a passing ENOSPC or five kills at a commit failed every host](short-outage-fails-all-hosts.md)
 - [One hung call stopped all saves, all deliveries, or most tasks](hung-call-hidden-by-other-work.md)
+- [A host that had missed the end failed a finished campaign](cut-off-host-fails-a-finished-campaign.md)

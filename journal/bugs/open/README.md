@@ -24,3 +24,4 @@
 - [Three needless failures in workflows with `--each` or Snakemake](workflows-around-each.md)
 - [One hung write stops the heartbeat](hung-write-stops-the-heartbeat.md)
 - [A spliced copy of a gene may pass a false call](spliced-copy-passes-a-false-call.md)
+- [A stop gives up a host's finished tasks at its first failed write](stop-drops-a-sick-hosts-tasks.md)

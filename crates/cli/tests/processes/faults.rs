@@ -167,6 +167,20 @@ fn a_host_is_cut_off_from_everything() {
 }
 
 #[test]
+fn it_ends_as_the_others_did_though_the_input_is_gone_by_then() {
+    let Some(mut scene) = Scene::new(Moment::Mapping, HOSTS) else { return };
+    scene.rig.act("cut 3 0,1,2");
+    scene.await_live_nodes(6);
+    let late = scene.hosts.remove(3);
+    late.signal_all(Signal::STOP);
+    scene.complete();
+    scene.job.finish(scene.hosts);
+    scene.job.sh("mv expected archived");
+    late.signal_all(Signal::CONT);
+    late.wait().assert_success();
+}
+
+#[test]
 fn the_first_host_is_cut_off_from_storage_alone() {
     survives(|scene| drop(scene.rig.act("cut 0 fs")));
 }

@@ -1,8 +1,14 @@
 //! What a host cannot get round when storage fails it.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::Instant};
 
-use crate::harness::{Host, Job, machine, wait_until};
+use rustix::io::Errno;
+
+use crate::harness::{
+    Host, Job, Signal,
+    file_faults::{Calls, Fault},
+    machine, wait_until,
+};
 
 const GATE: &str = "until [ -e go ]; do sleep 0.1; done";
 
@@ -28,4 +34,31 @@ signal.pause()";
     wait_until("the host is done", || fs::read_to_string(&stat).unwrap().contains(") Z "));
     job.assert_answer();
     assert!(is_held && host.has_exited(), "a thread holds up the exit");
+}
+
+#[test]
+#[should_panic(expected = "finished tasks were dropped")]
+fn a_stop_outlasts_a_few_failed_writes_of_one_host() {
+    const FINISHED: usize = 24;
+    let input: String = (0..60).map(|line| format!("{line:03}\n")).collect();
+    let job = Job::paced(input.as_bytes(), 60).unbatched();
+    job.allow(FINISHED);
+    let roster = Job::loopback_hosts(4);
+    let mut hosts = [0, 1, 2, 3].map(|index| {
+        let options =
+            format!("{roster} --host-index {index} --threads 1 --save-every 1h --start-wait 5m");
+        let calls = Calls::all("fsync", "*/runs/*");
+        match index {
+            2 => job.start_faulty(calls, Fault::Error(Errno::IO), &options),
+            _ => job.start(&options),
+        }
+    });
+    wait_until("every host is held up", || job.attempts().len() >= FINISHED + hosts.len());
+    hosts.iter().for_each(|host| host.signal(Signal::TERM));
+    // Storage is mended well within the 30 s for which a write is tried again.
+    let began = Instant::now();
+    wait_until("it has stopped", || hosts[0].has_exited() || began.elapsed().as_secs() >= 20);
+    job.write("calls-mended", "");
+    hosts.into_iter().for_each(|host| host.wait().assert_code(75));
+    assert_eq!(job.count("saved_tasks"), FINISHED, "finished tasks were dropped");
 }

@@ -177,8 +177,8 @@ fn overwrite_needs_no_reads_of_a_finished_sample_and_resumes_like_any_job() {
 fn overwrite_takes_no_evidence_that_a_run_from_scratch_would_not_make() {
     let campaign = Campaign::new("");
     let job = &campaign.job;
-    // The second lane is a copy, so its reads are duplicates unless it is another library's.
-    job.sh("cp -r reads/P0002 copy");
+    // The second lane has the same reads under other names, so they are duplicates unless it is another library's.
+    job.sh("cp -r reads/P0002 copy; gzip -d copy/*; sed -i '1~4s/^@/@again/' copy/*; gzip copy/*");
     let rows = |library: &str| {
         let row = |sample, folder, library| {
             format!("p{sample},{sample},1,{folder}/*_R1.fq.gz,{folder}/*_R2.fq.gz,{library}\n")

@@ -26,6 +26,8 @@ struct Deletion {
     span: Range<u64>,
     /// The position that names its phase set, and its place in that.
     chromosome: Option<(i64, usize)>,
+    /// Whether it has too few of its site's reads for a whole chromosome, as in a few of the mitochondria.
+    is_minor: bool,
 }
 
 impl<'a> Deletions<'a> {
@@ -47,7 +49,8 @@ impl<'a> Deletions<'a> {
                 let place = phase.alleles.iter().position(|&it| it as usize == index)?;
                 Some((position as i64 + i64::from(phase.set), place))
             });
-            let new = Deletion { span, chromosome };
+            let is_minor = 5 * site.alleles[index].1.reads < site.reads();
+            let new = Deletion { span, chromosome, is_minor };
             let opposite = self.open.iter().filter(|it| it.is_opposite(&new));
             let end = opposite.map(|it| it.span.end.min(new.span.end)).max().unwrap_or(0);
             lacking.extend((end > new.span.start).then_some(new.span.start..end));
@@ -95,7 +98,7 @@ impl Deletion {
         self.chromosome.is_none() || self.chromosome != other.chromosome
     }
 
-    /// Whether it has this `position` of its span wherever in its repeat it may lie.
+    /// Whether a chromosome lacks this `position` of its span, wherever in its repeat it may lie.
     fn surely_has(&self, position: u64, genome: &Genome) -> bool {
         let passed = (position + 1 - self.span.start).min(FARTHEST_SHIFT);
         let [deleted, after] = [self.span.start, self.span.end].map(|start| {
@@ -103,6 +106,6 @@ impl Deletion {
             genome.fetch(start..(start + passed).min(genome.size()), &mut bases);
             bases
         });
-        deleted != after
+        deleted != after && !self.is_minor
     }
 }

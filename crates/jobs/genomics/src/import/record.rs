@@ -166,7 +166,8 @@ impl<'a> Record<'a> {
         record.values[Key::AlleleDepths as usize] = field(b"HELD_AD=")?;
         record.values[Key::Likelihoods as usize] = field(b"HELD_PL=")?;
         record.values[Key::Strands as usize] = field(b"HELD_SB=")?;
-        (!reference.is_empty()).then_some((record, stretch))
+        // Once files have been merged and split again, INFO may be another sample's.
+        (!reference.is_empty() && self.number(Key::Quality) == Some(0)).then_some((record, stretch))
     }
 
     /// Whether it names no alternate allele.

@@ -304,10 +304,11 @@ fn phase_is_kept_in_every_form() {
 }
 
 #[test]
-fn a_homozygote_stays_one_where_its_deletion_may_lie_elsewhere_in_the_repeat() {
+fn a_homozygote_stays_one_under_a_deletion_that_may_lie_elsewhere_or_has_few_reads() {
     let carried = |deletion, snp| import(&[deletion, snp]).carried().pop().unwrap();
     assert_eq!(carried("a 6 . GAC G . . . GT 0/1", "a 7 . A T . . . GT 1/1"), "7 T/T");
     assert_eq!(carried("a 2 . TCAT T . . . GT 0/1", "a 4 . A G . . . GT 1/1"), "4 0/G");
+    assert_eq!(carried("a 2 . TCAT T . . . GT:AD 0/1:980,20", "a 4 . A G . . . GT 1/1"), "4 G/G");
 }
 
 #[test]
@@ -339,6 +340,19 @@ fn a_deletion_is_ruled_out_only_as_surely_as_its_bases_are_seen() {
             stated.alleles.map(|_| stated.quality)
         });
         assert_eq!(stated, [Some(60), Some(20), Some(20), None, None], "{anchor}");
+    }
+}
+
+#[test]
+fn a_withheld_record_counts_only_for_the_sample_whose_block_claims_nothing() {
+    for (quality, sites) in [(0, 1), (40, 0)] {
+        let block = format!(
+            "a 3 . C <NON_REF> . . END=3;CONTESTED=2,9;HELD_REF=C;HELD_ALT=T,<NON_REF>;HELD_GT=0/1;HELD_AD=9,9,0;\
+             HELD_PL=90,0,90,99,99,99;HELD_SB=4,5,5,4 GT:DP:GQ 0/0:18:{quality}"
+        );
+        let text = text_of(&[&block]).replacen('\n', "\n##source=logstep call --gvcf\n", 1);
+        let evidence = &import_text(text.as_bytes()).unwrap().1.0[&0];
+        assert_eq!([evidence.sites.len(), evidence.contested.len()], [sites; 2]);
     }
 }
 

@@ -25,9 +25,10 @@ most_in_vain=3
 # One task of a job array has the whole array's id, by which Slurm would requeue all the others too.
 this_job=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
 this_job=${this_job:-$SLURM_JOB_ID}
-in_vain=logstep-$SLURM_JOB_ID.in-vain
+# Its own files are hidden, since a resume is refused if a name that tasks have listed comes or goes.
+in_vain=.logstep-$SLURM_JOB_ID.in-vain
 # Each host leaves a file here that is named after its exit status.
-export LOGSTEP_EXITS=$PWD/logstep-$SLURM_JOB_ID.exits
+export LOGSTEP_EXITS=$PWD/.logstep-$SLURM_JOB_ID.exits
 rm -rf "$LOGSTEP_EXITS" && mkdir "$LOGSTEP_EXITS"
 trap 'rm -rf "$LOGSTEP_EXITS"' EXIT
 

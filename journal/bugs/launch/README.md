@@ -83,3 +83,4 @@
 - [A host whose reads hung held up a review for seven minutes](review-waits-for-a-hung-host.md)
 - [Two of a user's MPICH launches on one host failed each other](two-mpich-launches-on-one-host.md)
 - [On FUSE, an edit that kept a file's size and date was never seen](edit-on-fuse-goes-unseen.md)
+- [`campaign.sbatch` barred its own resume](batch-scripts-file-bars-its-resume.md)

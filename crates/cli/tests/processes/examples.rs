@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use crate::harness::{
-    Job, data,
+    Job, Signal, data,
     file_faults::{Calls, Fault},
 };
 
@@ -112,7 +112,7 @@ fn ten_million_tasks_each_count_once_across_a_kill() {
 }
 
 /// `campaign.sbatch` with stand-ins for Slurm. While there is a file `killed`, tasks die at once.
-fn batch_job() -> Job {
+pub fn batch_job() -> Job {
     let call = format!(
         r#"PATH=$PWD:$PATH SLURM_JOB_ID=1 exec bash '{EXAMPLES}/slurm/campaign.sbatch' "$@""#
     );
@@ -150,7 +150,7 @@ fn the_batch_job_succeeds_if_the_others_finish_without_a_host_that_has_failed() 
     job.finish([job.start("")]);
     // Of a finished job, that host may be the only one to see a change.
     job.run("").assert_code(1);
-    assert_eq!(job.sh("cat requeues; ls | grep ^logstep- || true"), "");
+    assert_eq!(job.sh("cat requeues; ls -A | grep logstep- || true"), "");
 }
 
 #[test]
@@ -177,6 +177,22 @@ fn the_batch_script_requeues_a_stopped_campaign_that_has_a_bad_sample() {
     );
     job.run("").assert_code(75);
     assert_eq!(job.sh("wc -l <requeues"), "1\n");
+}
+
+#[test]
+fn the_batch_scripts_own_files_do_not_bar_its_resume() {
+    // The last task meets the time limit, once the first has looked for its files.
+    let map = r#"python3 -c 'import glob; glob.glob("*.bed")'
+        [ $LOGSTEP_TASK = 0 ] || [ -s requeues ] || sleep 300; cat"#;
+    let job = batch_job().comparing().args(["--map", map, "--host-path", "requeues"]);
+    job.sh("seq 2 | tee in >expected");
+    let options = "--task-lines 1 --threads 1 --save-every 1s";
+    let first = job.start(options);
+    job.await_saved_over(0);
+    let engine = first.processes().into_iter().filter(|it| it.name == "logstep");
+    engine.filter(|it| it.parent == first.pid()).for_each(|it| it.signal(Signal::USR1));
+    first.wait().assert_code(75);
+    job.finish([job.start(options)]);
 }
 
 #[test]

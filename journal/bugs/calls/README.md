@@ -102,3 +102,4 @@
 - [Lanes and a BAM file of the same reads counted twice](lanes-and-their-bam-count-twice.md)
 - [One usable base ended the check for placeholder qualities](placeholder-qualities-pass-after-cat.md)
 - [pysam found few of a CRAM file's unplaced reads](pysam-finds-few-unmapped-reads.md)
+- [Many read groups stalled `--cram`](many-read-groups-stall-the-cram.md)

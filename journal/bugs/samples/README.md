@@ -66,3 +66,4 @@
 - [A failed read could switch off two guards of a sample](failed-read-skips-a-guard.md)
 - [`--reuse` trusted a damaged manifest](damaged-manifest-is-trusted.md)
 - [`--mix-callers` kept 4d26361e's reading of gVCFs](mix-callers-keeps-an-old-reading.md)
+- [A name that was too long for its files failed after the work](long-name-fails-after-aligning.md)

@@ -50,6 +50,7 @@ mod kept_alignments;
 mod kept_folders;
 mod known_issues;
 mod large_files;
+mod large_inputs;
 mod last_copy;
 mod late_looks;
 mod launch_outages;

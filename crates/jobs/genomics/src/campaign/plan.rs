@@ -253,6 +253,7 @@ pub fn without_sources(
     if let Some(odd) = sheet.samples.iter().find(|name| options.gvcf && name.contains('/')) {
         anyhow::bail!("--gvcf cannot name a file for sample {odd:?}: rename it in the sheet");
     }
+    check_lengths(&sheet.samples, options)?;
     let is_unfit = |name: &&String| name.contains(' ') || name.starts_with('#') || *name == "0";
     if let Some(odd) = sheet.samples.iter().find(is_unfit).filter(|_| options.pgen) {
         anyhow::bail!(
@@ -300,6 +301,22 @@ pub fn without_sources(
         ..Plan::new(0)
     };
     Ok((plan, sheet, study))
+}
+
+/// Refuses any of the `samples` whose name is too long for the files that these `options` name after it.
+fn check_lengths(samples: &[String], options: &Options) -> Result<()> {
+    const LONGEST_FILE_NAME: usize = 255;
+    let longest_endings =
+        [(options.gvcf, "--gvcf", ".g.vcf.gz.tbi"), (options.cram, "--cram", ".cram.crai")];
+    for (is_given, option, ending) in longest_endings {
+        let most = LONGEST_FILE_NAME - ending.len();
+        if let Some(long) = samples.iter().find(|name| is_given && name.len() > most) {
+            anyhow::bail!(
+                "{option} cannot name a file for sample {long:?}, which has over {most} bytes: rename it in the sheet"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn aligns_any(sheet: &Sheet, options: &Options) -> bool {

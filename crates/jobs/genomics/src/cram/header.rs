@@ -1,6 +1,6 @@
 //! The SAM header of a sample's file.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Result, ensure};
 use logstep_align::{Contig, Genome};
@@ -58,7 +58,7 @@ impl Header<'_> {
             format!("@SQ\tSN:{name}\tLN:{length}\tM5:{:032x}\n", u128::from_be_bytes(md5))
         };
         let own = format!("@PG\tID:logstep\tPN:logstep\tVN:{}", digests::CRAM);
-        let (programs, mut ids) = (told.programs.iter().map(|it| it.1.clone()), HashSet::new());
+        let (programs, mut ids) = (told.programs.iter().map(|it| it.1.clone()), Ids::default());
         let first = ["@HD\tVN:1.6\tSO:coordinate\n".to_owned()].into_iter();
         first
             .chain(self.genome.contigs().zip(&self.dictionary.checksums).map(contig))
@@ -70,11 +70,11 @@ impl Header<'_> {
     fn lines_of(&self, read_groups: &[String]) -> impl Iterator<Item = String> {
         let (sample, groups) =
             (&self.sample.name, read_groups.iter().map(|it| ReadGroup::parse(it)));
-        let mut ids = HashSet::new();
+        let mut ids = Ids::default();
         groups.map(move |ReadGroup { lane, library, platform, unit }| {
             let id = match lane {
-                "" => unique(sample, &mut ids),
-                _ => unique(&format!("{sample}.{lane}"), &mut ids),
+                "" => ids.take(sample),
+                _ => ids.take(&format!("{sample}.{lane}")),
             };
             let library = if library.is_empty() { sample } else { library };
             let platform = if platform.is_empty() { "ILLUMINA" } else { platform };
@@ -84,15 +84,26 @@ impl Header<'_> {
     }
 }
 
-/// A whole line of the header, with an `ID` that is not `taken`.
-fn with_unique_id(line: &str, taken: &mut HashSet<String>) -> String {
-    let field = |it: &str| if it.starts_with("ID:") { unique(it, taken) } else { it.to_owned() };
+/// A whole line of the header, with an `ID` that is new among the `ids`.
+fn with_unique_id(line: &str, ids: &mut Ids) -> String {
+    let field = |it: &str| if it.starts_with("ID:") { ids.take(it) } else { it.to_owned() };
     Vec::from_iter(line.split('\t').map(field)).join("\t") + "\n"
 }
 
-/// Takes `name`, with a number after it if it is `taken` already.
-fn unique(name: &str, taken: &mut HashSet<String>) -> String {
-    let numbered = (2u64..).map(|number| format!("{name}.{number}"));
-    let mut names = [name.to_owned()].into_iter().chain(numbered);
-    names.find(|name| taken.insert(name.clone())).unwrap_or_default()
+/// The IDs that are taken, each with the last number that has been tried after it.
+#[derive(Default)]
+struct Ids(HashMap<String, u64>);
+
+impl Ids {
+    /// Takes `name`, with the first free number after it if it is taken already.
+    fn take(&mut self, name: &str) -> String {
+        let mut id = name.to_owned();
+        while self.0.contains_key(&id) {
+            let number = self.0.entry(name.to_owned()).or_default();
+            *number += 1;
+            id = format!("{name}.{number}");
+        }
+        self.0.insert(id.clone(), 1);
+        id
+    }
 }

@@ -13,4 +13,5 @@
 
 **Open.** No fix has been tried. Every error of the system should be outlasted for 30 s. Then another leader should try, under one deadline that no renewal resets.
 
-**Test.** Each row has one in `known_issues::errors`, which is expected to fail.
+**Test.** The first three rows have theirs in `known_issues::errors`, which are expected to fail. That of the cache only feigns its answers.
+The last has none. Its loop takes over half a minute to show, and two tries with a small job did not meet it.

@@ -10,4 +10,5 @@ A node's replacement gets two tries to start, with no wait between them (`host/n
 
 **Open.** No fix has been tried. A host that has said that it leaves should never count, and one that has been a member should go on trying. Until then, drain hosts in ascending order.
 
-**Test.** Expected to fail, in `known_issues::losses`: `hosts_that_are_told_to_leave_are_not_held_against_a_key` and `a_host_waits_for_its_address_to_come_back`.
+**Test.** `known_issues::losses::a_host_waits_for_its_address_to_come_back` is expected to fail.
+The drain has none. One that told the key's host to leave, again and again, showed the bug in four runs of five. On a loaded machine the fifth finished, and why was not traced.

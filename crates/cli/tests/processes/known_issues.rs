@@ -4,9 +4,13 @@
 //! gives. So once its bug is mended it fails the suite, until it is moved among the other tests.
 
 mod ending;
+mod errors;
 mod gvcfs;
 mod hosts;
 mod inputs;
 mod links;
+mod losses;
 mod output;
+mod sizes;
 mod storage;
+mod workflows;

@@ -7,16 +7,21 @@ whatever they share, such as a model or a random generator.
 
 from __future__ import annotations
 
+import pickle
 import zlib
+from argparse import Namespace
 from collections import deque
-from collections.abc import Collection, Iterable, Sized
+from collections.abc import Collection, Iterable
 from contextlib import suppress
+from functools import cached_property
+from types import MemberDescriptorType, SimpleNamespace
 from typing import Any
 
 from ._objects import is_a
 from ._own_code import is_own
 
 _IMMUTABLE = frozenset({int, float, complex, bool, str, bytes, type(None)})
+_CONTAINERS = dict, list, tuple, set, deque, Namespace, SimpleNamespace
 
 
 def drained(source: Iterable[Any]) -> list[Any]:
@@ -40,26 +45,41 @@ def drained(source: Iterable[Any]) -> list[Any]:
         if list(map(id, _members(thing))) != list(map(id, members)) or _content(thing) != content:
             raise ValueError(
                 f"`tasks` changes a {type(thing).__qualname__} that it has yielded, but all tasks "
-                "are taken before any is mapped: yield a copy, or do not clear or refill it"
+                "are taken before any is mapped: yield a copy, or pass `list(tasks)` if that "
+                "change does not matter to them"
             )
     return items
 
 
+def _is_open_to_view(thing: Any) -> bool:
+    """Whether its members show all of it. Each is compared once, since items may share them."""
+    return isinstance(thing, _CONTAINERS) or is_own(type(thing).__module__)
+
+
 def _members(thing: Any) -> list[Any]:
+    if not _is_open_to_view(thing):
+        return []
     if isinstance(thing, dict):
         return [*thing, *thing.values()]
     if isinstance(thing, (list, tuple, set, deque)):
         return list(thing)
-    return list(getattr(thing, "__dict__", {}).values()) if is_own(type(thing).__module__) else []
+    declared = {name: it for cls in type(thing).__mro__ for name, it in vars(cls).items()}
+    slots = [name for name, it in declared.items() if isinstance(it, MemberDescriptorType)]
+    held = getattr(thing, "__dict__", {})
+    # Whoever first asks for a cached property adds it.
+    names = [it for it in held if not isinstance(declared.get(it), cached_property)]
+    return [*map(held.get, names), *(getattr(thing, it, None) for it in slots if it != "__dict__")]
 
 
 def _content(thing: Any) -> object:
-    """As far as that is quick to tell."""
-    with suppress(TypeError, ValueError):
-        if isinstance(thing, bytearray) or is_a(thing, "array.array"):
-            return zlib.crc32(thing)
-        if is_a(thing, "numpy.ndarray") and not is_a(thing, "numpy.memmap"):
-            return zlib.crc32(thing.tobytes())
-        if isinstance(thing, Sized):
-            return len(thing)
+    """Of an installed package's object. Not all of those pickle."""
+    if _is_open_to_view(thing) or is_a(thing, "numpy.memmap"):
+        return None
+    if is_a(thing, "numpy.ndarray", "numpy.void") and thing.dtype.names:
+        # The padding between its fields may be any bytes.
+        return [_content(thing[it]) for it in thing.dtype.names]
+    with suppress(Exception):
+        return zlib.crc32(pickle.dumps(thing))
+    with suppress(Exception):
+        return len(thing)
     return None

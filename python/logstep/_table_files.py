@@ -102,12 +102,12 @@ def common_types(result: Result) -> bytes | None:
     uncoded = {column for column, known in categories.items() if len(known) > 1}
     if len({types for types, _ in examples}) < 2 and not uncoded:
         return None
-    arrow, parquet = package("pyarrow"), package("pyarrow.parquet")
+    arrow = package("pyarrow")
     by_types = {types: name for (types, _), (name, _) in examples.items()}
     schemas = {
         types: pickle.loads(base64.b64decode(of_polars[types]))
         if types in of_polars
-        else parquet.read_schema(result.files / name)
+        else _schema_of(result.files / name)
         for types, name in by_types.items()
     }
     files = [(*it, schemas[types]) for (types, _), it in examples.items() if schemas[types].names]
@@ -153,6 +153,14 @@ def rewrite(_: int, names: list[str], shared: tuple[Result, bytes]) -> str:
             fields = [field.with_type(kind) for field, kind in zip(file.schema_arrow, kinds)]
             parquet.write_table(_cast(file.read(use_threads=False), fields), folder / name)
     return name
+
+
+def _schema_of(file: Path) -> Any:
+    read = package("pyarrow.parquet").read_schema
+    if read(file).pandas_metadata:
+        # Until pandas has told Arrow of its intervals and periods, they are read as their parts.
+        package("pandas.io.parquet").get_engine("pyarrow")
+    return read(file)
 
 
 def _guesses(types: Any, blank: list[str], categories: dict[str, str], schema: Any = None) -> bytes:

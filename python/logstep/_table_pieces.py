@@ -12,11 +12,12 @@ import pickle
 import struct
 from enum import IntEnum
 from itertools import groupby
+from functools import partial
 from pathlib import Path
 from typing import Any, Callable, Iterable, Iterator, NamedTuple
 
 from ._calls import LARGEST_FRAME, dumps
-from ._storage import digest, patiently, recall, refresh_name, remember
+from ._storage import digest, patiently, recall, refresh_name, remember, require
 from ._table_schema import Kind, Layout
 from ._table_types import package
 from ._tables import Table, as_indices
@@ -67,7 +68,7 @@ class Notes:
     def read(self, name: bytes) -> Any:
         if name not in self._read:
             refresh_name(self._folder)
-            refresh_name(path := self._folder / name.hex())
+            patiently(partial(require, path := self._folder / name.hex()))
             self._read[name] = pickle.loads(base64.b64decode(patiently(lambda: recall(path))))
         return self._read[name]
 

@@ -109,3 +109,16 @@ def test_an_errors_words_do_not_have_its_step_tried_again(run):
     """
     assert "global array" not in run(script, status=1)
     assert Path("ran").read_text() == "xxxx"
+
+
+def test_a_step_that_fails_in_a_new_run_is_not_held_to_its_old_inputs(run):
+    script = """
+        def read(name): yield name, int(open(f"in/{name}").read())
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            try: job.run("ab", map=read)
+            except logstep.JobFailed: pass
+            job.run("a", map=read)
+    """
+    os.mkdir("in"), Path("in/a").write_text("1"), Path("in/b").write_text("2"), run(script)
+    Path("in/a").write_text("55"), Path("in/b").write_text("bad"), run(script)
+    assert list(logstep.read("out")) == [("a", 55)]

@@ -4,12 +4,14 @@ import os
 import sys
 import tempfile
 import zipfile
+from argparse import Namespace
 from pathlib import Path
 from types import SimpleNamespace
 from xml.etree.ElementTree import XML
 
 import logstep
 import numpy as np
+import pandas as pd
 import pytest
 
 KEYS = [(key, None) for key in range(40)]
@@ -43,11 +45,26 @@ def test_each_key_has_its_own_folder_for_files_by_the_variable_too():
         assert zipfile.ZipFile(f"out/files/{key}.zip").namelist() == [f"{key}.txt"]
 
 
+class Slotted:
+    __slots__ = ("seed",)
+
+
+def test_the_padding_of_records_is_no_change():
+    rows = np.ones(20000, np.dtype([("a", "u1"), ("b", "f8"), ("c", "u1")], align=True))
+    tasks = (rows[["a", "b"]][n::5] for n in range(5))
+    with logstep.Job("out", threads=1) as job:
+        assert job.run(tasks, map=lambda it: [(0, it["b"].sum())]).values_of(0) == [4000] * 5
+
+
 @pytest.mark.parametrize(
     "make, spoil",
     [
         (lambda: [1, 2], list.clear),
         (lambda: XML("<a><b/></a>"), lambda it: it.clear()),
+        (lambda: XML('<row score="1"/>'), lambda it: it.clear()),
+        (lambda: [Namespace(seed=1)], lambda it: setattr(it[0], "seed", 2)),
+        (lambda: [Slotted()], lambda it: setattr(it[0], "seed", 2)),
+        (lambda: pd.DataFrame({"x": [1, 2]}), lambda it: it.__setitem__("x", [3, 4])),
         (lambda: (0, {"rows": np.ones(3)}), lambda it: it[1]["rows"].fill(0)),
     ],
 )

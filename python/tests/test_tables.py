@@ -2,6 +2,7 @@
 
 import datetime
 import os
+import shutil
 from pathlib import Path
 
 import logstep
@@ -514,3 +515,28 @@ def test_a_notebooks_cell_can_be_run_again(run):
         status=1,
     )
     assert said.startswith("1 1 2\n") and list(logstep.read("out")) == [(0, 2)]
+
+
+def test_a_missing_bin_stays_missing_in_the_files(run):
+    run("""
+        import pandas as pd
+        people = lambda n: pd.DataFrame({"age": pd.cut([5, 30, -1], [0, 18, 65]), "n": 1})
+        with logstep.Job("out", threads=1) as job:
+            job.run(range(2), map=people, by="age", write="parquet", reduce=lambda rows: rows)
+    """)
+    assert pd.read_parquet("out/files").age.isna().sum() == 2
+
+
+def test_lost_notes_of_saved_pieces_are_refused_with_a_remedy(run):
+    script = """
+        import pandas as pd
+        def table(n):
+            assert n == 0 or os.path.exists("go")
+            return pd.DataFrame({"k": [1], "x": [0.5 if n else 1]})
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            job.run(range(2), map=table, by="k", reduce=len)
+    """
+    run(script, status=1)
+    shutil.rmtree("out.state/inputs/tables"), Path("go").touch()
+    said = run(script, status=1)
+    assert "JobAborted" in said and "remove the state folder" in said

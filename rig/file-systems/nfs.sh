@@ -2,7 +2,7 @@
 # Runs scenario.sh on Linux's NFS, versions 4.2 and 3 side by side. Each has a QEMU guest for its server, and one for each host.
 # Needs root, Debian's nfs-kernel-server, and what ../guests.sh needs.
 #   [SCENARIO=steps] nfs.sh WORK_DIR LOGSTEP
-# It exits with 3 if some host never had the file system.
+# It exits with 3 if some host never had the file system, and no scenario has failed.
 here=$(dirname "$(realpath "$0")")
 shared=/nfs logstep=/run/logstep
 [[ -z ${WORK:-} ]] || SCENARIO=$(<"$WORK/scenario")
@@ -71,7 +71,13 @@ mkdir -p "$1"
 strip -o "$1/logstep" "$2"
 echo "$SCENARIO" >"$1/scenario"
 LIMIT=${LIMIT:-600} "$here/../guests.sh" "$1" $((2 * guests)) "$0" >"$1/log" || status=$?
-(($(ls "$1"/out/{4.2,3} | grep -c ^mounted) == 2 * host_count)) || { cat "$1/log"; exit 3; }
+for signals in "$1"/out/{4.2,3}; do
+  if (($(ls "$signals" | grep -c ^mounted) < host_count)); then
+    is_unmounted=yes
+  elif (($(ls "$signals" | grep -c ^passed) < host_count)); then
+    cat "$1/log"; exit 1
+  fi
+done
+[[ -z ${is_unmounted:-} ]] || { cat "$1/log"; exit 3; }
 ((${status:-0} == 0)) || exit 1
-(($(ls "$1"/out/{4.2,3} | grep -c ^passed) == 2 * host_count)) || { cat "$1/log"; exit 1; }
 grep 'is right' "$1/log"

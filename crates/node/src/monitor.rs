@@ -5,8 +5,9 @@
 //! the pairs, and with the bytes of threads that have no pulse. Map tasks are given up only once the whole node is idle.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
-    mem,
+    mem, ptr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -31,7 +32,9 @@ use logstep_protocol::message::health::{
 };
 use logstep_state::errors::origin_of;
 use logstep_store::{ranges::RangeSet, run::KeyRange};
-use logstep_timing::{BATCH_TIME, CANCELLATION, HICCUP, OVERDUE, ROUND, SHORTEST_TICK, STALL};
+use logstep_timing::{
+    BATCH_TIME, CANCELLATION, HICCUP, OVERDUE, ROUND, SHORTEST_TICK, SILENCE, STALL,
+};
 
 /// Watches over a node's work.
 pub struct Monitor {
@@ -353,10 +356,16 @@ impl Monitor {
             of_kind(|work| !matches!(work, Work::Map(_) | Work::Shuffle | Work::Send)).next();
         let sender = of_kind(|work| *work == Work::Send).find(|_| state.waiting_senders == 0);
         let holder = holder.or(sender);
+        // Older work that gets on, such as a command of hours, must not hide these.
+        let beside = of_kind(|work| matches!(work, Work::Commit | Work::Save | Work::Assemble))
+            .filter(|it| holder.is_none_or(|holder| !ptr::eq(holder, *it)))
+            .filter(|it| state.silence_of(it) > SILENCE);
+        let mut most_silent = Vec::from_iter(holder.into_iter().chain(beside).map(describe));
+        most_silent.sort_by_key(|it| Reverse(it.silence));
         Delays {
             longest: notable.clone().next().map(describe),
             ranks: holder.map(|_| u64::from(me.0).into()).unwrap_or_default(),
-            most_silent: holder.map(describe).into_iter().collect(),
+            most_silent,
             shuffle: of_kind(|work| *work == Work::Shuffle).next().map(describe),
             harmless_silence: state.harmless_silence,
             // The rest is the host's to say.
@@ -644,6 +653,19 @@ mod tests {
         for work in [Work::Plan, Work::Send, Work::Store, Work::Reduce(KeyRange::ALL)] {
             assert!(!is_moved(&work, of_others) && is_moved(&work, of_wave), "{work}");
         }
+    }
+
+    #[test]
+    fn older_work_hides_no_silent_commit() {
+        let monitor = monitor();
+        let _both = [Work::Reduce(KeyRange::ALL), Work::Commit].map(|it| monitor.watch(it));
+        thread::sleep(SILENCE + ROUND);
+        monitor.note_progress();
+        let state = monitor.state.lock();
+        let delays = monitor.delays(&state, Rank(0));
+        assert!(
+            delays.most_silent.iter().any(|it| it.work == Work::Commit && it.silence > SILENCE)
+        );
     }
 
     #[test]

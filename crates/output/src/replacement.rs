@@ -225,12 +225,12 @@ pub(super) fn empty_trash_folders(
     let all =
         files::list(out, |name| name.ends_with(".replaced")).with_context(|| unreadable(out))?;
     // They are listed first, so none is a later job's.
-    match (!all.is_empty()).then(|| commit_log.check_id(1)) {
-        Some(Err(error)) if !matches!(error.downcast_ref(), Some(LogError::Io { .. })) => {
-            return Ok(());
-        }
-        checked => checked.transpose()?,
-    };
+    if let Some(Err(error)) = (!all.is_empty()).then(|| commit_log.check_id(1)) {
+        // A finished job does without its first records, unless an old output still waits for them.
+        let holds_none = |trash: &PathBuf| matches!(describe(&trash.join(LIST)), Ok(None));
+        let is_unread = matches!(error.downcast_ref(), Some(LogError::Io { .. }));
+        return if is_unread && !all.iter().all(holds_none) { Err(error) } else { Ok(()) };
+    }
     for trash in all {
         let Some(tag) = tag_of(&trash) else { continue };
         if describe(&trash.join(MARKER))?.is_some() {

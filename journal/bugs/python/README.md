@@ -131,3 +131,4 @@
 - [Small values failed as one large value](small-values-fail-as-one.md)
 - [The hour that the clocks repeat was reduced twice](repeated-hour-is-reduced-twice.md)
 - [A big-endian masked array lost its fill value](masked-array-loses-fill-value.md)
+- [A missing bin was written as a huge interval, and lost notes failed each resume](missing-bin-and-lost-notes.md)

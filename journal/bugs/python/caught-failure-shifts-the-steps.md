@@ -11,3 +11,5 @@
 **Test.** `test_caught_failures.py`.
 
 **Cost.** A script that calls `run` again for a failed step does its saved tasks again. If that step succeeds at once in a resume, the next one needs `overwrite=True`.
+
+**Later.** An independent test of the fix found that a step which failed in a new run still counted with the inputs of its old result, so the next step met "two versions". Only steps that have given the script a result count now.

@@ -6,8 +6,9 @@
 
 **Cause.** `run` takes all tasks before it maps any.
 
-**Fix.** It notes the members, the length or the bytes of each object as that first comes, and refuses if one has changed by the end. A copy of each item would repeat a model that they share, and hide a shared random generator from its guard.
+**Fix.** It notes the members of each object, or the pickle of a package's, as that first comes, and refuses if one has changed by the end. A copy of each item would repeat a model that they share, and hide a shared random generator from its guard.
 
 **Test.** `test_a_generator_that_changes_what_it_has_yielded_is_refused`.
 
-**Cost.** Two walks over a generator's items. A list costs nothing. A change inside an installed package's object, other than of its length, is not seen.
+**Cost.** Two walks over a generator's items. A list costs nothing. Of a package's object that does not pickle, only the length is compared. Items that refer to a reader which counts its rows are refused too, and need `list(tasks)`.
+The first fix compared only the length of any package's object. An independent test got past that with XML elements that have no children, and with a DataFrame's column.

@@ -57,6 +57,8 @@ pub struct Job {
     pub lead: Option<Lead>,
     pub written: List,
     progress: Mutex<Progress>,
+    /// The steps that have given it a result. One that has failed may still have that of an earlier run.
+    ended: Mutex<BTreeSet<u64>>,
     /// With the last step whose reads it has.
     first_versions: Mutex<(FirstVersions, u64)>,
     /// The stretches that the script has gone through without leading, each with the step before it.
@@ -128,6 +130,7 @@ impl Job {
             trust: Trust { dates: trusts_dates, assumed },
             lead: None,
             progress: Mutex::default(),
+            ended: Mutex::default(),
             first_versions: Mutex::default(),
             followed: Mutex::default(),
             held,
@@ -328,19 +331,28 @@ impl Job {
     pub fn end_step(&self, leads: bool) -> Result<()> {
         self.held.renew(&self.state)?;
         self.lead.iter().try_for_each(Lead::renew_folder)?;
+        let step = self.progress().step;
+        self.ended.lock().insert(step);
         if leads && !self.host_paths.is_empty() {
-            let step = self.progress().step;
             self.host_files.note_leftovers(step)?;
         }
         if leads && self.followed.lock().is_empty() {
-            let (step, (versions, last)) = (self.progress().step, &mut *self.first_versions.lock());
+            let (versions, last) = &mut *self.first_versions.lock();
             self.add_step(versions, step)?;
             *last = step;
         }
         Ok(())
     }
 
+    /// The latest step that has given the script a result.
+    pub fn last_ended(&self) -> Option<u64> {
+        self.ended.lock().last().copied()
+    }
+
     fn add_step(&self, versions: &mut FirstVersions, step: u64) -> Result<()> {
+        if !self.ended.lock().contains(&step) {
+            return Ok(());
+        }
         let working = self.working_of(step)?;
         versions.add_step(finished::uses(&self.state_of(step), &working)?, &working)
     }
@@ -349,6 +361,7 @@ impl Job {
     pub fn restart(&self) {
         *self.progress() = Progress::default();
         *self.first_versions.lock() = Default::default();
+        self.ended.lock().clear();
         self.followed.lock().clear();
     }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use logstep_api::{Change, FILES};
-use logstep_io::fs::{if_present, try_exists};
+use logstep_io::fs::if_present;
 use logstep_watch::{Act, Touch};
 
 use super::Script;
@@ -23,12 +23,8 @@ impl Script {
         let found = may_write.then(|| fs::metadata(path).ok()).flatten();
         let Some(file) = found.filter(|it| it.is_file() && it.nlink() > 1) else { return Ok(()) };
         for job in self.latest_jobs().iter().filter(|_| !self.is_paused()) {
-            // The last steps may have failed.
-            let mut steps =
-                (1..=job.progress().step).rev().map(|it| job.state.join(format!("step-{it}")));
-            let Some(step) = steps.find(|it| !matches!(try_exists(it), Ok(false))) else {
-                continue;
-            };
+            let Some(step) = job.last_ended() else { continue };
+            let step = job.state.join(format!("step-{step}"));
             if let Some(twin) = name_of(&file, &step.join(FILES))? {
                 return replace_by_copy(&twin, &file, &job.state);
             }

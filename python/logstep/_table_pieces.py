@@ -11,8 +11,8 @@ import base64
 import pickle
 import struct
 from enum import IntEnum
-from itertools import groupby
 from functools import partial
+from itertools import groupby
 from pathlib import Path
 from typing import Any, Callable, Iterable, Iterator, NamedTuple
 

@@ -265,7 +265,14 @@ def test_nor_may_tasks_fill_in_a_file_that_it_begins_anew_but_on_the_users_word(
     assert not saved_tasks()
     run(script := script.replace("threads=1", "threads=1, host_path=['go', 'table']"), status=1)
     assert saved_tasks() == 1
-    os.remove("table"), write("go", ""), run(script)
+    has_row = Path("table").read_bytes().rstrip().endswith(b"row")
+    os.remove("table"), write("go", "")
+    if has_row:
+        # The script begins the file anew, without the row that the saved task has added.
+        assert "its tasks wrote table" in run(script, status=1)
+        os.remove("table")
+        script = script.replace("threads=1", "threads=1, assume_unchanged=['go', 'table']")
+    run(script)
 
 
 def test_a_task_that_writes_many_files_still_has_its_reads_noted(run):

@@ -28,6 +28,8 @@ _POLL_SECONDS = 0.01
 _RLIMIT_LOCKS = 10
 # With an id after it, the watcher has this be there if that has written in `logstep.out()`.
 _HAS_WRITTEN = "/.logstep/has-written "
+# The numbers of these system calls on x86-64.
+_READ, _POLL, _FUTEX = "0", "7", "202"
 # The helpers that pools start once: each one's module, its variable, and the attribute with its id.
 _HELPERS = [
     ("multiprocessing.resource_tracker", "_resource_tracker", "_pid"),
@@ -137,7 +139,7 @@ def _writing_daemon(out: Path) -> str | None:
     for thread in threading.enumerate():
         if thread.daemon and (top := frames.get(thread.ident or 0)):
             stack = [it for it, _ in traceback.walk_stack(top)]
-            if thread is threading.current_thread() or _awaits_work(stack):
+            if thread is threading.current_thread() or _awaits_work(thread, stack):
                 continue
             held = (it for frame in stack for it in list(frame.f_locals.values()))
             if _has_written(thread.native_id) or any(_lies_in(out, it) for it in held):
@@ -145,16 +147,56 @@ def _writing_daemon(out: Path) -> str | None:
     for child in _multiprocessings_children():
         is_own_daemon = child.daemon and "PoolWorker" not in child.name
         if is_own_daemon and _has_written(child.pid) and child.is_alive():
-            return f"the process {child.name}, which works in logstep.out()"
+            if not _is_idle_process(child.pid, out):
+                return f"the process {child.name}, which works in logstep.out()"
     return None
 
 
-def _awaits_work(stack: list[FrameType]) -> bool:
-    """Whether a thread is a pool's, whose work is known otherwise, or waits for a queue."""
+def _awaits_work(thread: threading.Thread, stack: list[FrameType]) -> bool:
+    """Whether it is a pool's, whose work is known otherwise, or waits for a queue or for tasks."""
     modules = {it.f_globals.get("__name__") for it in stack}
     names = [it.f_code.co_name for it in stack[:2]]
+    if modules & {"multiprocessing.pool", "concurrent.futures.thread"}:
+        return True
+    if names == ["select", "_run_once"]:
+        return _is_idle_loop(stack[1].f_locals["self"])
+    # A `SimpleQueue` has no frames of its own.
+    may_get = "get" in stack[0].f_code.co_names or "multiprocessing.queues" in modules
     is_at_queue = "queue" in modules and names == ["wait", "get"]
-    return is_at_queue or bool(modules & {"multiprocessing.pool", "concurrent.futures.thread"})
+    return is_at_queue or (may_get and _is_blocked(os.getpid(), thread.native_id))
+
+
+def _is_idle_loop(loop: Any) -> bool:
+    """Whether all tasks of one of asyncio's, if it has any, wait for queues."""
+    if loop._ready or any(not it.cancelled() for it in list(loop._scheduled)):
+        return False
+    for task in sys.modules["asyncio"].all_tasks(loop):
+        inner = task.get_coro()
+        while hasattr(getattr(inner, "cr_await", None), "cr_await"):
+            inner = inner.cr_await
+        if getattr(inner, "__qualname__", "") != "Queue.get":
+            return False
+    return True
+
+
+def _is_idle_process(process: int, out: Path) -> bool:
+    """Whether it only waits for input, with no child, and no file open in `out`."""
+    for name in _names_in(f"/proc/{process}/fd"):
+        with suppress(OSError):
+            if _lies_in(out.resolve(), os.readlink(f"/proc/{process}/fd/{name}")):
+                return False
+    threads = _names_in(f"/proc/{process}/task")
+    return not _children_of(process) and all(_is_blocked(process, int(it)) for it in threads)
+
+
+def _is_blocked(process: int, thread: int | None) -> bool:
+    """Whether a thread waits for input, or without a limit for a lock, which the GIL's has."""
+    with suppress(OSError):
+        folder = Path(f"/proc/{process}/task/{thread}")
+        number, *arguments = (folder / "syscall").read_text().split()
+        is_waiting = number in (_READ, _POLL) or (number == _FUTEX and arguments[3] == "0x0")
+        return is_waiting and (folder / "stat").read_bytes().rpartition(b") ")[2].startswith(b"S")
+    return False
 
 
 def _has_written(thread: int | None) -> bool:

@@ -6,7 +6,7 @@ import pytest
 
 SCRIPT = """
     import concurrent.futures as futures, ctypes, joblib, multiprocessing, subprocess, threading
-    import queue, resource
+    import asyncio, queue, resource
     def save(seconds):
         time.sleep(seconds)
         with open(logstep.out() / "made", "w") as file: file.write("whole")
@@ -20,6 +20,19 @@ SCRIPT = """
         while not FILE().exists(): time.sleep(0.01)
     def serve(paths):
         while True: paths.get().write_text("whole"), paths.task_done()
+    def answer(paths, done):
+        while True: path = paths.get(); path.write_text("whole"); done.put(1)
+    def ask(make, queue):
+        make(target=answer, args=[paths := queue(), done := queue()], daemon=True).start()
+        paths.put(FILE()), done.get(), queues.extend([paths, done])
+    queues = []
+    async def add_in_turns():
+        for letter in "whole":
+            with open(FILE(), "a") as file: file.write(letter)
+            await asyncio.sleep(0.3)
+    def in_a_loop(work):
+        threading.Thread(target=(loop := asyncio.new_event_loop()).run_forever, daemon=True).start()
+        return asyncio.run_coroutine_threadsafe(work, loop)
     IN_A_THREAD = (
         "import os, threading; threading.Thread(target=lambda: "
         "(print(flush=True), sum(range(10**7 * 3)), "
@@ -58,6 +71,7 @@ SCRIPT = """
         "threading.Thread(target=add, args=[FILE(), 2], daemon=True).start()",
         "threading.Thread(target=add, daemon=True).start(), begun()",
         "multiprocessing.Process(target=add, daemon=True).start(), begun()",
+        "in_a_loop(add_in_turns()), begun()",
         "kept(futures.ThreadPoolExecutor, 1).submit(save, 2)",
         "kept(futures.ProcessPoolExecutor, 1).submit(save, 2)",
         "kept(futures.ProcessPoolExecutor, 1).submit(abs, 1).add_done_callback(lambda _: save(2))",
@@ -127,6 +141,10 @@ def test_what_a_killed_program_leaves_behind_has_been_given_up(run):
         "kept(multiprocessing.Pool, 1).apply(save, [0])",
         "threading.Thread(target=serve, args=[paths := queue.Queue()], daemon=True).start(), "
         "paths.put(FILE()), paths.join()",
+        "ask(threading.Thread, queue.SimpleQueue)",
+        "ask(threading.Thread, multiprocessing.Queue)",
+        "ask(multiprocessing.Process, multiprocessing.Queue)",
+        "in_a_loop(add_in_turns()).result()",
     ],
 )
 def test_idle_pools_and_daemons_may_stay(run, work):

@@ -60,7 +60,7 @@ pub const SHELL: &str = "/.logstep/shell";
 /// tests its status. It goes on with `$? ${#PIPESTATUS[@]} ${BASH_COMMAND:0:2}`.
 pub const STATUSES: &str = "/.logstep/statuses ";
 
-/// It looks for this, followed by an argument of `wait`, to say that the command gets the status of that job.
+/// It looks for this to say that `wait` has returned. It goes on with the status, the first argument and the last.
 pub const AWAITED: &str = "/.logstep/awaited ";
 
 /// To `access`, this path with the id of a thread or a process after it is there if that has changed something in the

@@ -81,16 +81,20 @@ impl fmt::Display for Mark {
 pub struct Background {
     /// Whether `&&` or `||` joins others to it.
     pub is_one_of_several: bool,
+    /// Whether the job may end in a test that only chooses what to do, as in `[ -e a ] && b`.
+    pub may_say_no: bool,
 }
 
 impl Background {
     fn descriptor(self) -> i32 {
-        SECOND_DESCRIPTOR + 40 + i32::from(self.is_one_of_several)
+        SECOND_DESCRIPTOR + 40 + i32::from(self.is_one_of_several) + 2 * i32::from(self.may_say_no)
     }
 
     pub(crate) fn of(descriptor: i32) -> Option<Self> {
-        let all = [false, true].map(|is_one_of_several| Self { is_one_of_several });
-        all.into_iter().find(|it| it.descriptor() == descriptor)
+        let all = [false, true].map(|is_one_of_several| {
+            [false, true].map(|may_say_no| Self { is_one_of_several, may_say_no })
+        });
+        all.into_iter().flatten().find(|it| it.descriptor() == descriptor)
     }
 }
 

@@ -235,6 +235,13 @@ impl Paths {
         named.absolute == self.folders.working()
     }
 
+    /// Whether a `name` is `.`, or what `$PWD` may hold.
+    pub fn is_plainly_working_folder(&self, name: &Path) -> bool {
+        name == Path::new(".")
+            || name == self.folders.working()
+            || name.is_absolute() && std::env::var_os("PWD").is_some_and(|it| name == it)
+    }
+
     /// Notes that the listing of that folder is a [full one](Use::is_full_listing), unless it `is_of_shell` and for known patterns.
     pub fn note_full_listing(&mut self, is_of_shell: bool) {
         let is_full = !(self.is_script || is_of_shell && self.folders.has_patterns);

@@ -35,7 +35,7 @@ use self::{
     calls::{Call, Target},
     habits::Habits,
     imports::Imports,
-    jobs::Jobs,
+    jobs::{Ended, Jobs},
     listing::Listing,
     mounts::Container,
     pipelines::Pipelines,
@@ -112,6 +112,8 @@ struct Thread {
     is_shell: bool,
     /// Whether a paused thread has started it.
     is_of_a_pause: bool,
+    /// Whether the name that it has opened last is another than the working folder's plain ones.
+    has_opened_other_name: bool,
     habits: Habits,
     coverage: Coverage,
     imports: Imports,
@@ -304,10 +306,12 @@ impl Tracer<'_> {
         let Some(Thread { nesting, is_shell, .. }) = self.threads.get_mut(&tracee.0) else {
             return;
         };
-        if let Some(Background { is_one_of_several }) = Background::of(descriptor) {
+        if let Some(Background { is_one_of_several, may_say_no }) = Background::of(descriptor) {
             let parent = self.signals.parent_of(tracee.0).filter(|_| is_one_of_several);
             // No other shell says what it waits for.
-            return is_shell.then(|| self.jobs.handle_start(tracee.0, parent)).unwrap_or(());
+            return is_shell
+                .then(|| self.jobs.handle_start(tracee.0, parent, may_say_no))
+                .unwrap_or(());
         }
         match nesting.handle_close(descriptor).filter(|_| self.has_begun) {
             Some(Border::Start(Role::EarlyStage)) => self.pipelines.handle_early_stage(tracee),
@@ -360,8 +364,8 @@ impl Tracer<'_> {
             self.report_failed_stage();
             return Ok(());
         }
-        if let Some(argument) = name.strip_prefix(AWAITED.as_bytes()) {
-            self.jobs.handle_wait(&String::from_utf8_lossy(argument), &mut self.tree.state());
+        if let Some(words) = name.strip_prefix(AWAITED.as_bytes()) {
+            jobs::handle_wait(tracee.0, &String::from_utf8_lossy(words), &mut self.tree.state());
             return Ok(());
         }
         if let Some(id) = name.strip_prefix(HAS_WRITTEN.as_bytes()) {
@@ -376,6 +380,12 @@ impl Tracer<'_> {
             let text = sourcing::substitute_evaluated(tracee, *mark)?.map(Rc::new);
             self.threads.entry(tracee.0).and_modify(|thread| thread._sourced = text);
             return Ok(());
+        }
+        if target.access == Access::Read
+            && let Some(thread) = self.threads.get_mut(&tracee.0).filter(|it| it.is_shell)
+        {
+            let name = Path::new(OsStr::from_bytes(&name));
+            thread.has_opened_other_name = !self.tree.paths().is_plainly_working_folder(name);
         }
         let Some((named, access)) =
             self.admit(tracee, &target, OsStr::from_bytes(&name).as_ref())?
@@ -425,7 +435,8 @@ impl Tracer<'_> {
                 paths.withdraw_full_listing();
             }
         } else if is_of_working && thread.imports.begins_own_listing(&named.absolute) {
-            paths.note_full_listing(thread.is_shell);
+            // The shell's patterns are known by their first names, which a link would hide.
+            paths.note_full_listing(thread.is_shell && !thread.has_opened_other_name);
         }
         let Some((mark, start_up)) = self.tree.mark_sourced.get() else { return Ok(()) };
         let is_starting =
@@ -604,22 +615,19 @@ impl Tracer<'_> {
     }
 
     fn handle_end(&mut self, tracee: Tracee, status: ExitStatus) {
-        let Thread { process, ref program, .. } = self.threads[&tracee.0];
+        let Thread { process, ref program, is_shell, .. } = self.threads[&tracee.0];
         if process == tracee.0 {
-            let program = program.to_string();
+            let (program, parent) = (program.to_string(), self.signals.parent_of(process));
             let is_meant = self.signals.was_ended_by_task(process, status);
-            let says_no = self.pipelines.handle_end(
-                (process, self.signals.parent_of(process)),
-                &program,
-                status,
-                is_meant,
-            );
+            let says_no = self.pipelines.handle_end((process, parent), &program, status, is_meant);
             // Whether SIGPIPE is a fault is decided below.
             let is_excused = says_no
                 || status.signal() == Some(libc::SIGPIPE)
-                || self.signals.was_told_to_end(process);
+                || self.signals.has_lost_its_reader(process)
+                || self.signals.was_told_by_another(process);
             let failure = (!status.success() && !is_excused).then_some(status);
-            self.jobs.handle_end(process, &program, failure, &mut self.tree.state());
+            let ended = Ended { process, parent, program: &program, is_shell, failure };
+            self.jobs.handle_end(&ended, &mut self.tree.state());
             match status.signal().filter(|&signal| self.signals.is_fault(process, signal)) {
                 Some(signal @ libc::SIGKILL) if !self.signals.has_killed_itself(process) => {
                     self.tree.note_fault(match self.kernels_reason {

@@ -6,9 +6,16 @@
 
 **Cause.** A bare `wait` gives 0, and only a pipeline's stages were judged. Daemons could always stay.
 
-**Fix.** The command's text marks its background jobs, and the watcher knows which processes have written a file. Such a job's failure fails the attempt, unless `wait` is given its id, `-n` or a `%` name.
-A worker waits for a daemon that has written in the call's folder or holds a path there, as for any other thread. One that waits on a `queue.Queue`, or is a pool's, is idle.
+**Fix.** The command's text marks its background jobs, and the watcher knows which processes have written a file. Such a job's failure fails the attempt, unless a `wait` has returned that failure.
+A worker waits for a daemon that has written in the call's folder or holds a path there, as for any other thread. One that is a pool's is idle, and so is one that waits on a queue, an event loop with nothing else to do, and a process that waits for input with no file open there.
 
-**Tests.** `failed_writes::a_background_job_that_writes_a_file_and_fails_fails_its_task`, and the daemons in `test_left_running.py`.
+**The first fix** was wrong both ways, as another independent test found.
 
-**Cost.** `wait` is a function in the command's shell. A daemon that writes there for ever fails its step after 10 s. A script that the command runs must still check its own jobs.
+- It excused every argument of `wait $a $b`, which returns only the last status, and all jobs for good after one `wait -n`. It missed a subshell that had only inherited its file, and a `timeout`, which signals its own group.
+- It failed `( tool >$f; [ ! -s $f ] && rm $f ) &`. To excuse every subshell's status 1 would have excused `exit 1` too, so `jobs/stream/endings` finds such tests in the text. It also failed Python for a FIFO whose reader had had enough.
+- It knew no idle daemon but a thread at a `queue.Queue`.
+
+**Tests.** `failed_writes::a_background_job_that_writes_a_file_and_fails_fails_its_task`, the three tests after it, and the daemons in `test_left_running.py`.
+
+**Cost.** `wait` is a function in the command's shell. A daemon that writes there for ever fails its step after 10 s. A script that the command runs must still check its own jobs, and so must `wait $a; wait $b`, which drops the first status as `a; b` does.
+A job that ends in such a test still fails if its text also has `exit`, `return` or `false`: write `if`. A daemon that has written there counts as at work while it polls a `SimpleQueue` with a timeout, or its event loop has a timer.

@@ -19,6 +19,7 @@ const CARELESS: &[&str] = &[
     "exec 5>$FOLDER/f; sh -c 'seq 1000 | cat >&5'",
     "seq 1000 | tee $FOLDER/f | wc",
     "cp /bin/sh $FOLDER/f",
+    "fallocate -l 2000 $FOLDER/f",
     "perl -e 'open F, q(>), $ARGV[0]; syswrite F, 1 x 2000' $FOLDER/f",
     "python3 -c 'import os, sys; os.dup2(os.open(sys.argv[1], 65), 1); print(\"x\" * 2000)' $FOLDER/f",
     "python3 -c 'import os, sys, tempfile; os.pwrite(tempfile.mkstemp(dir=sys.argv[1])[0], b\"x\", 2000)' $FOLDER",
@@ -118,10 +119,45 @@ fn a_background_job_that_writes_a_file_and_fails_fails_its_task() {
         "{ HALF & wait; } >$LOGSTEP_OUT/f",
         "HALF >$LOGSTEP_OUT/f & seq 3 >$LOGSTEP_OUT/g & wait $!; wait",
         "(HALF >$LOGSTEP_OUT/f & wait) & wait $!",
+        "HALF >$LOGSTEP_OUT/f & a=$!; true & wait $a $!",
+        "HALF >$LOGSTEP_OUT/f & wait -n; wait",
+        "true & wait -n || exit; HALF >$LOGSTEP_OUT/f & wait",
+        "HALF >$LOGSTEP_OUT/f & wait %1 || true; HALF >$LOGSTEP_OUT/g & wait",
+        "exec 3>$LOGSTEP_OUT/f; (echo a >&3; exit 3) & wait",
     ];
     side_by_side(&scripts, |script| {
         let exit = running(&script.replace("HALF", HALF)).run("--threads 1");
         exit.assert_refused(&["task 0", "failed in the background", "status: 3"]);
+    });
+}
+
+#[test]
+fn so_does_one_that_runs_out_of_time_or_has_more_than_a_tests_no() {
+    let scripts = [
+        "timeout 0.2 sleep 600 >$f & wait",
+        "(sh -c 'seq 5; exit 1' >$f; [ ! -s $f ] && rm $f) & wait",
+        "([ ! -e $f ] && sh -c 'seq 5; exit 1' >$f) & wait",
+        "(seq 5 >$f; [ -s $f ] && exit 1) & wait",
+        "die() { exit 1; }; (seq 5 >$f; [ -s $f ] && die) & wait",
+        "(: >$f; [ -s $f ]) & wait",
+    ];
+    side_by_side(&scripts, |script| {
+        let exit = running(&format!("f=$LOGSTEP_OUT/f; {script}")).run("--threads 1");
+        exit.assert_refused(&["task 0", "failed in the background"]);
+    });
+}
+
+#[test]
+fn a_tests_no_is_no_failure_and_nor_is_a_reader_that_has_had_enough() {
+    let scripts = [
+        "(seq 5 >$f; [ ! -s $f ] && rm $f) & wait",
+        "seq 5 >$f && test ! -s $f && rm $f & wait",
+        "for n in 1 2; do [[ $n = 1 ]] && echo $n; done >$f & wait",
+        "make() { seq 5 >$1; (( 0 )) && rm $1; }; make $f & wait",
+        "f=$TMPDIR/f; mkfifo $f; python3 -c 'while True: print(1)' >$f & head -1 $f; wait",
+    ];
+    side_by_side(&scripts, |script| {
+        running(&format!("f=$LOGSTEP_OUT/f; {script}")).run("--threads 1").assert_success();
     });
 }
 
@@ -131,6 +167,9 @@ fn unless_the_command_deals_with_that() {
         "HALF >$LOGSTEP_OUT/f & wait $! || rm $LOGSTEP_OUT/f",
         "cd $TMPDIR && HALF >f & job=$!; sleep 0.2; wait $job || echo failed",
         "HALF >$TMPDIR/f & wait -n || echo failed",
+        "cd $TMPDIR && HALF >f & wait -n; [ $? = 3 ]",
+        "set -eu; HALF >$TMPDIR/f & wait %1 || echo failed; wait",
+        "true & a=$!; HALF >$TMPDIR/f & wait $a $! || echo failed",
         "HALF >$TMPDIR/f || true & wait",
         "grep absent >$LOGSTEP_OUT/f & wait",
         "sh -c 'trap \"exit 1\" TERM; echo; while :; do :; done' >$TMPDIR/log & until [ -s $TMPDIR/log ]; do :; done; kill $!",

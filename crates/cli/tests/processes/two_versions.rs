@@ -127,10 +127,13 @@ fn so_is_one_that_any_other_kind_of_pattern_fits() {
         ["echo panel[[:digit:]].txt", ": >panel2.txt", "entry panel2.txt"],
         ["echo $PWD/*.txt", ": >b.txt", "entry b.txt"],
         ["p='*.bam'; echo *.txt $p", ": >b.bam", "entry b.bam"],
+        ["echo *.txt; compgen -G '*.bam'", ": >b.bam", "entry b.bam"],
+        ["echo *.txt here/*.bam", ": >b.bam", "entry b.bam"],
+        ["ln -s \"$PWD\" $TMPDIR/w; echo *.txt $TMPDIR/w/*.bam", ": >b.bam", "entry b.bam"],
         ["echo $?; . ./list.sh", ": >b.txt", "entry b.txt"],
         ["python3 list.py", ": >b.txt", "entry b.txt"],
     ];
-    let set_up = "echo 'echo *.txt' >list.sh; echo 'own() { echo *.bam; }' >start
+    let set_up = "echo 'echo *.txt' >list.sh; echo 'own() { echo *.bam; }' >start; ln -s . here
         echo 'import pathlib; print(*pathlib.Path(__file__).parent.glob(\"*.txt\"))' >list.py";
     side_by_side(&cases, |[uses, edit, said]| {
         let map = format!("{{ {uses}; }} >&2; [ ! -e .late-$LOGSTEP_TASK ] && cat");

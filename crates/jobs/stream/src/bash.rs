@@ -116,7 +116,7 @@ impl Bash {
 
     /// Has the watcher judge this shell's pipelines. A trap tells it of last stages that have no mark or
     /// no process. Subshells do not inherit that, or bash would not run their last commands in their place.
-    /// A function tells it which jobs the command waits for by name.
+    /// A function tells it what each `wait` has returned.
     fn prologue(&self) -> String {
         let words = "$? ${#PIPESTATUS[@]} ${BASH_COMMAND:0:2}";
         let trap = format!(r#"builtin trap '[[ ! -e "{STATUSES}{words}" ]]' ERR"#);
@@ -124,8 +124,9 @@ impl Bash {
             None => trap,
             Some(_) => format!("[[ $(builtin trap -p ERR) ]] || {{ {trap}; }}"),
         };
-        let tell = format!(r#"local job_; for job_; do [[ ! -e "{AWAITED}$job_" ]]; done"#);
-        format!(r#"[[ ! -e {SHELL} ]]; {trap}; wait() {{ {tell}; builtin wait "$@"; }}; "#)
+        let wait = r#"local status_=0; builtin wait "$@" || status_=$?"#;
+        let tell = format!(r#"(( ! $# )) || [[ ! -e "{AWAITED}$status_ $1 ${{!#}}" ]]"#);
+        format!(r#"[[ ! -e {SHELL} ]]; {trap}; wait() {{ {wait}; {tell}; return $status_; }}; "#)
     }
 }
 

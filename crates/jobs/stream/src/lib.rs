@@ -12,6 +12,7 @@
 mod bash;
 mod commands;
 mod each_key;
+mod endings;
 mod inherited;
 mod inputs;
 mod lines;

@@ -5,7 +5,10 @@
 
 use logstep_watch::{Background, EVALUATED, Fate, Mark, Role};
 
-use crate::syntax::{Command, Kind, List, Place, Script, Span, Statement, Substitution, unquoted};
+use crate::{
+    endings::Endings,
+    syntax::{Command, Kind, List, Place, Script, Span, Statement, Substitution, unquoted},
+};
 
 /// These run no pipeline, so a mark would only slow their loops down. `exec` would keep it for good.
 #[rustfmt::skip]
@@ -29,7 +32,7 @@ fn with_marks(text: &[u8], fates: Fates) -> Vec<u8> {
     let ascii =
         String::from_iter(text.iter().map(|&it| if it.is_ascii() { it.into() } else { '%' }));
     let mut marks = Vec::new();
-    Marker { text: &ascii, offset: 0, marks: &mut marks }.script(fates);
+    Marker::new(&ascii, 0, &mut marks).script(fates);
     marks.sort_by_key(|(at, _)| *at);
     let (mut all, mut done) = (Vec::new(), 0);
     for (at, mark) in marks {
@@ -53,6 +56,7 @@ struct Marker<'a> {
     /// That of the text, in the one that is being marked.
     offset: usize,
     marks: &'a mut Vec<(usize, Addition)>,
+    endings: Endings<'a>,
 }
 
 /// What becomes of the statuses in a list, or in a command.
@@ -95,7 +99,11 @@ impl Fates {
     }
 }
 
-impl Marker<'_> {
+impl<'a> Marker<'a> {
+    fn new(text: &'a str, offset: usize, marks: &'a mut Vec<(usize, Addition)>) -> Self {
+        Self { text, offset, marks, endings: Endings::of(text) }
+    }
+
     fn script(&mut self, fates: Fates) {
         let Script { body, is_whole, in_documents, .. } = Script::parse(self.text);
         self.list(&body, if is_whole { fates } else { fates.of_other() });
@@ -123,7 +131,10 @@ impl Marker<'_> {
                     && !pipeline.is_tested
                     && !matches!(last.kind, Kind::Function(_))
                 {
-                    let mark = Background { is_one_of_several: statement.pipelines.len() > 1 };
+                    let mark = Background {
+                        is_one_of_several: statement.pipelines.len() > 1,
+                        may_say_no: self.endings.may_say_no(statement),
+                    };
                     self.add_code(last.before_redirections, mark.to_string());
                 }
                 for stage in early {
@@ -171,7 +182,10 @@ impl Marker<'_> {
             Kind::Simple(words) => self.simple_command(command, words, fates),
             // It may be handed to another shell, which would take a mark for an argument.
             Kind::Function(_) if self.prints_functions() => {}
-            Kind::Function(body) => self.command(body, Fates::OF_CALLEE),
+            Kind::Function(body) => {
+                self.endings.add_function(command, body);
+                self.command(body, Fates::OF_CALLEE);
+            }
             Kind::Compound(parts) => parts.iter().for_each(|(place, list)| match place {
                 Place::Condition => self.list(list, fates.under(Fate::Tested)),
                 Place::Branch => self.list(list, fates),
@@ -191,7 +205,7 @@ impl Marker<'_> {
     fn simple_command(&mut self, command: &Command, words: &[Span], fates: Fates) {
         let text = self.text;
         let mut words = words.iter().map(|word| (word.start, &text[word.clone()]));
-        let Some((_, name)) = words.find(|(_, it)| !["command", "builtin", "-p"].contains(it))
+        let Some((start, name)) = words.find(|(_, it)| !["command", "builtin", "-p"].contains(it))
         else {
             return;
         };
@@ -209,6 +223,17 @@ impl Marker<'_> {
                 self.add(command, Role::Eval, fates);
             }
             "return" => (0..fates.last_stages).for_each(|_| self.add(command, Role::Return, fates)),
+            // Nothing looks at its status, so the watcher is not told of that.
+            "wait"
+                if start == command.span.start
+                    && arguments.iter().any(|it| it.1 == "-n")
+                    && fates.last == Fate::Dropped
+                    && !fates.is_returned
+                    && !text.contains("$?")
+                    && !text.contains("${?") =>
+            {
+                self.add_code(start, "builtin ".into())
+            }
             name if PLAIN_BUILTINS.contains(&name) => {}
             // A mark would say nothing new, and keep bash from running a last command in its own place.
             _ if (fates.is_returned || !fates.has_caller) && fates.last == Fate::Dropped => {}
@@ -223,8 +248,7 @@ impl Marker<'_> {
         let ["", text, ""] = Vec::from_iter(word.split(quote))[..] else { return false };
         let is_known = quote == '\'' || !text.contains(['$', '`', '\\']);
         if is_known {
-            Marker { text, offset: self.offset + at + 1, marks: self.marks }
-                .script(Fates::OF_CALLEE);
+            Marker::new(text, self.offset + at + 1, self.marks).script(Fates::OF_CALLEE);
         }
         is_known
     }

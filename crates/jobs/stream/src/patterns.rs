@@ -10,9 +10,9 @@ use std::{
 
 use crate::syntax::{Script, unquoted};
 
-/// These run other text, or change what a pattern fits.
-const UNFORESEEABLE: [&str; 8] =
-    ["eval", "source", "trap", "alias", "shopt", "GLOBIGNORE", "BASH_ENV", "mapfile"];
+/// These run other text, expand a quoted pattern, or change what a pattern fits.
+const UNFORESEEABLE: [&str; 9] =
+    ["eval", "source", "trap", "alias", "shopt", "GLOBIGNORE", "BASH_ENV", "mapfile", "compgen"];
 /// Their values hold no wildcard that a user has meant as one.
 const PLAIN_VARIABLES: [&str; 16] = [
     "?",

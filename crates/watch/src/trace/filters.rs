@@ -31,9 +31,10 @@ const STOPPED: [c_long; 79] = [
 
 /// The calls that write to an open file, or tell how that has gone. Each has the place of its descriptor.
 #[rustfmt::skip]
-pub const WRITES: [(c_long, usize); 11] = [
+pub const WRITES: [(c_long, usize); 12] = [
     (SYS_write, 0), (SYS_writev, 0), (SYS_pwrite64, 0), (SYS_pwritev, 0), (SYS_pwritev2, 0), (SYS_sendfile, 0),
     (SYS_splice, 2), (SYS_copy_file_range, 2), (SYS_ftruncate, 0), (SYS_fsync, 0), (SYS_fdatasync, 0),
+    (SYS_fallocate, 0),
 ];
 
 /// Those that close files, and are not always stopped.

@@ -28,6 +28,8 @@ struct Process {
     parent: Option<i32>,
     /// Another process of the task has sent it a signal that may end it.
     is_told_to_end: bool,
+    /// It has not merely signalled its own group, as `timeout` does.
+    is_told_by_another: bool,
     /// That signal is SIGKILL, whose sender the kernel does not tell.
     is_doomed: bool,
     /// It has sent itself a signal.
@@ -107,6 +109,7 @@ impl Signals {
                 receiver.has_raised = Some(signal);
             } else if is_meant {
                 receiver.is_told_to_end = true;
+                receiver.is_told_by_another |= process != sender;
                 receiver.is_doomed |= signal == SIGKILL;
             }
         }
@@ -136,11 +139,16 @@ impl Signals {
 
     /// Whether a process has died because another of the task's has told it to.
     pub fn was_ended_by_task(&mut self, process: i32, status: ExitStatus) -> bool {
-        self.was_told_to_end(process) && status.signal().is_some()
+        self.process(process).is_told_to_end && status.signal().is_some()
     }
 
-    pub fn was_told_to_end(&mut self, process: i32) -> bool {
-        self.process(process).is_told_to_end
+    pub fn was_told_by_another(&mut self, process: i32) -> bool {
+        self.process(process).is_told_by_another
+    }
+
+    /// Whether the reader of one of the task's own pipes has had enough of what it writes.
+    pub fn has_lost_its_reader(&mut self, process: i32) -> bool {
+        self.process(process).is_sigpipe_excused == Some(true)
     }
 
     pub fn has_killed_itself(&mut self, process: i32) -> bool {

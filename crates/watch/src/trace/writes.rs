@@ -155,10 +155,15 @@ impl Tracer<'_> {
             },
             Awaited::Write { descriptor, bytes } => {
                 let is_short = bytes.is_some_and(|it| result.cast_unsigned() < it.min(MOST_BYTES));
-                if errno.is_none() && !is_short && self.tree.state().doubts.is_empty() {
+                let is_known = self.tree.state().writers.contains_key(&tracee.0);
+                if is_known && errno.is_none() && !is_short && self.tree.state().doubts.is_empty() {
                     return;
                 }
                 let Some((_, real)) = self.own_file(tracee, descriptor) else { return };
+                if !is_known {
+                    // It has only inherited the file, as a subshell does.
+                    self.note_writer(tracee, false);
+                }
                 match errno {
                     Some(errno) => self.handle_error(tracee, &real, errno),
                     // So a disk fills up. Most programs then write the rest, or get the error.

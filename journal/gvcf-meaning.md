@@ -19,7 +19,7 @@ Our own records are taken literally, since they have been spelt once. To align a
 
 They are counted as a window closes, from the sites and not from the records. By then each deletion is left-aligned, records of one place have been merged, and their order no longer matters.
 
-A homozygote under a heterozygous deletion is how bcftools writes one copy. But left-alignment also lays a deletion over a true homozygote, if that lies earlier in the repeat. So it becomes a heterozygote only where no placing of the deletion spares it. Nor does it under a deletion of few reads, which is how DRAGEN writes a heteroplasmy.
+A homozygote under a heterozygous deletion is how bcftools writes one copy. But left-alignment also lays a deletion over a true homozygote, if that lies earlier in the repeat. So it becomes a heterozygote only where no placing of the deletion spares it. Nor does it under a deletion of few reads, which is how DRAGEN writes a heteroplasmy, or if it has the reads of two chromosomes: the only halving in a real trio's 300 kb [was wrong](bugs/calls/gvcf-copies-under-deletions.md) without that rule.
 
 For a sample that lacks somebody else's deletion, these positions could count:
 

@@ -10,4 +10,7 @@
 
 **Test.** `gvcf_input::drawn_people_have_their_own_records_counts_and_pgen_whichever_caller_has_written_them`.
 
-**Cost.** As from reads, an indel may be moved past a SNP of its own haplotype.
+**What the first fix broke.** An independent test found that an indel whose repeat follows an `N` was not left-aligned at all, since the caller anchors none there. It is now anchored on the `N`, as before.
+A review found that 3 of 2,971 drawn alleles spelt another haplotype: a deletion was moved over a SNP of its own. That SNP now goes behind the deletion. `import::tests::the_atoms_of_any_allele_make_its_haplotype` checks the final records again.
+
+**Cost.** In those few alleles the SNP may lie elsewhere than it would from reads.

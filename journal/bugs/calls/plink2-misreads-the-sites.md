@@ -11,3 +11,5 @@
 **Test.** `gvcf_input::plink2_reads_a_fishs_autosomes_and_an_allele_of_any_length`, and `analysis::annotation_leaves_each_allele_of_a_position_its_own_genotypes`.
 
 **Cost.** None.
+
+**What the first fix missed.** bcftools drops a header line that has keys without values, as plink2's `X,Y,XY,M` are. So an independent test got autosome 23 taken for X again after the guide's annotation. The names now stand in a quoted value, which bcftools keeps, and plink2 finds them there since it cuts the line at every comma. The first test also reads a copy that bcftools has written.

@@ -10,5 +10,6 @@ So such a person's true variant may pass from the gVCFs alone.
 
 **plink2's names.** It knows sex chromosomes only as X and Y, so under `--allow-extra-chr` it counts a man's `NC_000023.11` twice. To rename the contig in the sites would part them from the reference, which annotation needs.
 It also has no way to take contigs named 96 to 99 for autosomes, and refuses those. `bcftools annotate --rename-chrs` mends both.
+If the reference has one, the sites declare no X, Y or MT, so plink2 refuses those too, even in a shard that has no record on 96 to 99. Declared, they would take just those numbers, and plink2 would misread the contigs without a word.
 
 **Tests.** All of `known_issues::gvcfs`, and `unreliable::a_shallow_homozygote_beside_a_paralogue_fares_alike_from_its_gvcf`.

@@ -157,11 +157,15 @@ fn plink2_reads_a_fishs_autosomes_and_an_allele_of_any_length() {
     write_gvcf(&job, "S", "##", &Vec::from_iter(records.iter().map(|it| &**it)));
     job.write("sheet.csv", "patient,sex,sample,gvcf\nS,XX,S,S.g.vcf\n");
     job.run("--serial --pgen").assert_success();
-    let found = job.sh(
-        "plink2 --silent --threads 1 --memory 1000 --pgen out/pgen/00000.pgen --pvar out/sites/00000.vcf.gz \\
-             --psam out/samples.psam --freq cols=chrom,altfreq --out own && sed 1d own.afreq | cut -f 1,3",
-    );
-    assert_eq!(found, String::from_iter(names.iter().map(|it| format!("{it}\t0.5\n").repeat(2))));
+    job.sh("bcftools view out/sites/00000.vcf.gz -o copy.vcf");
+    let expected = String::from_iter(names.iter().map(|it| format!("{it}\t0.5\n").repeat(2)));
+    for sites in ["out/sites/00000.vcf.gz", "copy.vcf"] {
+        let found = job.sh(&format!(
+            "plink2 --silent --threads 1 --memory 1000 --pgen out/pgen/00000.pgen --pvar {sites} \\
+                 --psam out/samples.psam --freq cols=chrom,altfreq --out own && sed 1d own.afreq | cut -f 1,3",
+        ));
+        assert_eq!(found, expected, "{sites}");
+    }
 }
 
 #[test]

@@ -54,3 +54,23 @@ fn plink2_counts_a_mans_x_once_whatever_its_name() {
     );
     assert_eq!(counts, "1\n", "plink2 takes it for an autosome");
 }
+
+#[test]
+#[should_panic(expected = "plink2 refuses X")]
+fn plink2_reads_x_beside_a_contig_that_is_named_96() {
+    let job = project();
+    job.sh("sed -i s/chr1/96/ ref.fa");
+    job.write("sheet.csv", "patient,sex,sample,gvcf\nS,XX,S,S.g.vcf\n");
+    let records = [
+        "96 1 . G <*> . . END=3000 GT:DP 0/0:30",
+        "chrX 1 . G A . . . GT:GQ 0/1:50",
+        "chrX 2 . T <*> . . END=3000 GT:DP 0/0:30",
+    ];
+    write_gvcf(&job, "S", "##", &records);
+    call(&job, "--serial --output out --pgen");
+    let status = job.sh(
+        "plink2 --silent --threads 1 --memory 1000 --pgen out/pgen/00000.pgen --pvar out/sites/00000.vcf.gz \\
+             --psam out/samples.psam --allow-extra-chr --freq --out own; echo $?",
+    );
+    assert_eq!(status, "0\n", "plink2 refuses X");
+}

@@ -2,7 +2,7 @@
 //!
 //! So an allele gives the same records however its caller has padded it, and whatever other alleles it came with.
 
-use std::iter;
+use std::{iter, ops::Range};
 
 use logstep_align::Genome;
 use smallvec::{SmallVec, smallvec};
@@ -52,7 +52,10 @@ pub fn of(
     let room = if is_own { 0 } else { FARTHEST_SHIFT.min(start - floor) };
     let mut around = Reference::default();
     around.load(genome, start, -(room as i32)..reference.len() as i32);
-    let records = Event::as_records(&events(alleles, &around)?, &around);
+    let events = events(alleles, &around)?;
+    let mut records = Event::as_records(&events, &around);
+    anchor_on_unknown_bases(&mut records, &around);
+    keep_snps_out_of_deletions(&events, &mut records);
     let atom = |Event { position, allele }| Atom {
         position: start.wrapping_add_signed(position.into()),
         allele,
@@ -60,7 +63,40 @@ pub fn of(
     Some(records.into_iter().map(atom).collect())
 }
 
-/// The same as they lie on the haplotype, if the allele starts at 0 of the reference `around` it.
+/// Left-aligns those indels among the `records` whose repeat follows an `N`, as `bcftools norm` does. Reads give none there.
+fn anchor_on_unknown_bases(records: &mut [Event], around: &Reference) {
+    let first = around.span().start;
+    for index in 0..records.len() {
+        let Event { position, mut allele } = records[index].clone();
+        let Some(anchor) = allele.left_align(around.from(first), (position - first) as usize)
+        else {
+            continue;
+        };
+        let moved = Event { position: first + anchor as i32, allele };
+        if !allele::is_base(around.at(moved.position))
+            && records.iter().all(|it| it.site() != moved.site())
+        {
+            records[index] = moved;
+        }
+    }
+}
+
+/// If a deletion among the `events` has been moved over a SNP's base, the `records` get the SNPs that it has passed behind it.
+/// The reference repeats itself there, so that is the same haplotype.
+fn keep_snps_out_of_deletions(events: &[Event], records: &mut [Event]) {
+    for (index, deletion) in events.iter().enumerate().filter(|it| it.1.change() < 0) {
+        let deleted = records[index].replaced();
+        let is_snp_in =
+            |it: &Event, span: &Range<i32>| it.change() == 0 && span.contains(&it.position);
+        if records.iter().any(|it| is_snp_in(it, &deleted)) {
+            let passed = deleted.start..deletion.replaced().start;
+            let snps = records.iter_mut().filter(|it| is_snp_in(it, &passed));
+            snps.for_each(|it| it.position -= deletion.change());
+        }
+    }
+}
+
+/// The atoms as they lie on the haplotype, if the allele starts at 0 of the reference `around` it.
 pub fn events(
     alleles @ (reference, alternate): (&[u8], &[u8]),
     around: &Reference,

@@ -9,7 +9,7 @@ use logstep_align::Genome;
 
 use super::atoms::FARTHEST_SHIFT;
 use crate::{
-    allele::Kind,
+    allele::Allele,
     evidence::{Site, genotype_index},
 };
 
@@ -26,8 +26,8 @@ struct Deletion {
     span: Range<u64>,
     /// The position that names its phase set, and its place in that.
     chromosome: Option<(i64, usize)>,
-    /// Whether it has too few of its site's reads for a whole chromosome, as in a few of the mitochondria.
-    is_minor: bool,
+    /// The most reads that the other chromosome is likely to have, if its site has counts.
+    most_reads_opposite: Option<u32>,
 }
 
 impl<'a> Deletions<'a> {
@@ -42,15 +42,19 @@ impl<'a> Deletions<'a> {
         let Some(alleles) = site.likeliest() else { return };
         for index in alleles {
             let span = position + 1..position + 1 + site.alleles[index].0.deleted() as u64;
-            if span.is_empty() {
+            let (reads, all) = (site.alleles[index].1.reads, site.reads());
+            // One that a few of the mitochondria have takes no chromosome away.
+            let is_faint = alleles.contains(&0) && 5 * reads < all;
+            if span.is_empty() || is_faint {
                 continue;
             }
             let chromosome = site.phase.and_then(|phase| {
                 let place = phase.alleles.iter().position(|&it| it as usize == index)?;
                 Some((position as i64 + i64::from(phase.set), place))
             });
-            let is_minor = 5 * site.alleles[index].1.reads < site.reads();
-            let new = Deletion { span, chromosome, is_minor };
+            // That is halfway between one chromosome's reads and two's.
+            let most_reads_opposite = (all > 0).then(|| 3 * (all - reads).max(all / 2) / 2);
+            let new = Deletion { span, chromosome, most_reads_opposite };
             let opposite = self.open.iter().filter(|it| it.is_opposite(&new));
             let end = opposite.map(|it| it.span.end.min(new.span.end)).max().unwrap_or(0);
             lacking.extend((end > new.span.start).then_some(new.span.start..end));
@@ -68,6 +72,7 @@ impl<'a> Deletions<'a> {
     }
 
     fn allow_for_earlier(&self, position: u64, site: &mut Site) {
+        let reads = site.reads();
         let mut here = self.open.iter().filter(|it| it.span.contains(&position));
         let (Some(deletion), Some(stated)) = (here.next(), &mut site.stated) else { return };
         let Some([low, high]) = stated.alleles else { return };
@@ -75,12 +80,11 @@ impl<'a> Deletions<'a> {
             stated.alleles = stated.alleles.filter(|_| high > 0);
             return;
         }
-        // An indel after the last deleted base may be on both chromosomes.
-        let last = position + u64::from(site.kind == Kind::Indel);
         let is_one_copy = stated.is_haploid
             || low == high
-                && last < deletion.span.end
-                && deletion.surely_has(position, self.genome);
+                && deletion.most_reads_opposite.is_none_or(|most| reads <= most)
+                && deletion.surely_has(position, self.genome)
+                && !deletion.may_precede(position, &site.alleles[high as usize].0, self.genome);
         if is_one_copy && !self.is_own {
             (stated.alleles, stated.is_haploid) = (Some([0, high]), false);
             for allele in 1..=site.alleles.len() {
@@ -106,6 +110,20 @@ impl Deletion {
             genome.fetch(start..(start + passed).min(genome.size()), &mut bases);
             bases
         });
-        deleted != after && !self.is_minor
+        deleted != after
+    }
+
+    /// Whether an `allele` at this `position` of its span is an indel that may lie after the last deleted base, and so be on
+    /// both chromosomes.
+    fn may_precede(&self, position: u64, allele: &Allele, genome: &Genome) -> bool {
+        let (start, shift) = (position + 1, self.span.end - position - 1);
+        if allele.change() == 0 || shift > FARTHEST_SHIFT {
+            return false;
+        }
+        let mut bases = Vec::new();
+        genome
+            .fetch(start..(self.span.end + allele.deleted() as u64).min(genome.size()), &mut bases);
+        let changed = [allele.inserted(), &bases[allele.deleted().min(bases.len())..]].concat();
+        changed.get(..shift as usize) == bases.get(..shift as usize)
     }
 }

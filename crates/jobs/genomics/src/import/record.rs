@@ -56,9 +56,11 @@ pub enum Key {
     PhysicalGenotype,
     PhysicalSet,
     Strands,
+    /// The record that a block of logstep's own gVCF withholds.
+    Held,
 }
 
-const KEYS: usize = Key::Strands as usize + 1;
+const KEYS: usize = Key::Held as usize + 1;
 
 impl Key {
     fn of(name: &[u8]) -> Option<Self> {
@@ -81,6 +83,7 @@ impl Key {
             b"PGT" => Self::PhysicalGenotype,
             b"PID" => Self::PhysicalSet,
             b"SB" => Self::Strands,
+            b"HELD" => Self::Held,
             _ => return None,
         })
     }
@@ -157,17 +160,17 @@ impl<'a> Record<'a> {
 
     /// The record that this block of logstep's own gVCF withholds, if any, and the contested stretch around that.
     pub fn withheld(&self) -> Option<(Self, Range<u64>)> {
-        let field = |start| field_of(self.info, start);
-        let mut borders = field(b"CONTESTED=")?.split(|&it| it == b',').map(integer);
+        let borders = field_of(self.info, b"CONTESTED=")?;
+        let mut borders = borders.split(|&it| it == b',').map(integer);
         let stretch = u64::from(borders.next()??.checked_sub(1)?)..borders.next()??.into();
-        let (reference, alternates) = (field(b"HELD_REF=")?, field(b"HELD_ALT=")?);
+        // Once files have been merged and split again, INFO may be another sample's, but FORMAT is not.
+        let mut held = self.values[Key::Held as usize].split(|&it| it == b'|');
+        let (reference, alternates) = (held.next().filter(|it| !it.is_empty())?, held.next()?);
         let mut record = Self { reference, alternates, filter: WEAK.as_bytes(), ..self.clone() };
-        record.values[Key::Genotype as usize] = field(b"HELD_GT=")?;
-        record.values[Key::AlleleDepths as usize] = field(b"HELD_AD=")?;
-        record.values[Key::Likelihoods as usize] = field(b"HELD_PL=")?;
-        record.values[Key::Strands as usize] = field(b"HELD_SB=")?;
-        // Once files have been merged and split again, INFO may be another sample's.
-        (!reference.is_empty() && self.number(Key::Quality) == Some(0)).then_some((record, stretch))
+        for key in [Key::Genotype, Key::AlleleDepths, Key::Likelihoods, Key::Strands] {
+            record.values[key as usize] = held.next()?;
+        }
+        Some((record, stretch))
     }
 
     /// Whether it names no alternate allele.

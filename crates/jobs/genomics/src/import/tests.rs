@@ -1,10 +1,11 @@
-use std::{cmp::Reverse, collections::BTreeMap, io::BufReader, sync::LazyLock};
+use std::{collections::BTreeMap, io::BufReader, sync::LazyLock};
 
 use super::*;
 use crate::{
     allele::{Allele, Kind},
     evidence::{Changes, Evidence, Locus, Site},
     grid::{WINDOW, window_start},
+    haplotype::Event,
     pile::Reference,
 };
 
@@ -187,19 +188,43 @@ fn the_atoms_of_any_allele_make_its_haplotype() {
         let mut around = Reference::default();
         around.load(&REFERENCE.0, 5000 + start as u64, -(start as i32)..(end - start) as i32);
         let events = atoms::events((&letters[start..end], &alternate), &around);
-        let (mut atoms, mut made) = (events.unwrap(), letters.clone());
-        atoms.sort_by_key(|it| (it.site().1, Reverse(it.position)));
-        for atom in &atoms {
-            let place = start.strict_add_signed(atom.position as isize);
-            match &atom.allele {
-                Allele::Base(base) => made[place] = *base,
-                indel => drop(
-                    made.splice(place + 1..place + 1 + indel.deleted(), indel.inserted().to_vec()),
-                ),
-            }
+        let haplotype = [&letters[..start], &alternate, &letters[end..]].concat();
+        let place = |it: Event| (start.strict_add_signed(it.position as isize), it.allele);
+        let events = Vec::from_iter(events.unwrap().into_iter().map(place));
+        assert_eq!(changed(&letters, &events), haplotype, "{events:?}");
+        for is_own in [false, true] {
+            let (alleles, genome) = ((&letters[start..end], &*alternate), (&REFERENCE.0, 5000));
+            let atoms = atoms::of(alleles, 5000 + start as u64, genome, is_own).unwrap();
+            let atoms = atoms.into_iter().map(|it| (it.position as usize - 5000, it.allele));
+            let atoms = Vec::from_iter(atoms);
+            assert_eq!(changed(&letters, &atoms), haplotype, "{events:?} gave {atoms:?}");
         }
-        assert_eq!(made, [&letters[..start], &alternate, &letters[end..]].concat(), "{atoms:?}");
     }
+}
+
+#[test]
+fn a_deletion_is_not_moved_over_a_snp_of_its_own_haplotype() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, ">a\nAACACGAGCCTCTT\n").unwrap();
+    let genome = crate::index::pack_letters(file.path()).unwrap().0;
+    let atoms = atoms::of((b"AGCCTC", b"AGAGGAA"), 6, (&genome, 0), false).unwrap();
+    let atoms = Vec::from_iter(atoms.into_iter().map(|it| (it.position as usize, it.allele)));
+    assert_eq!(changed(b"AACACGAGCCTCTT", &atoms), b"AACACGAGAGGAATT", "{atoms:?}");
+}
+
+/// What SNPs and indels at their places make of the `letters`. An indel's anchor may be deleted by another.
+fn changed(letters: &[u8], atoms: &[(usize, Allele)]) -> Vec<u8> {
+    let mut made = Vec::from_iter(letters.iter().map(|&it| (Some(it), Vec::new())));
+    for (place, allele) in atoms {
+        made[*place].1.extend(allele.inserted());
+        if let Allele::Base(base) = allele {
+            made[*place].0 = Some(*base);
+        }
+    }
+    for (place, allele) in atoms {
+        made[place + 1..][..allele.deleted()].iter_mut().for_each(|it| it.0 = None);
+    }
+    made.into_iter().flat_map(|(base, inserted)| base.into_iter().chain(inserted)).collect()
 }
 
 #[test]
@@ -312,6 +337,54 @@ fn a_homozygote_stays_one_under_a_deletion_that_may_lie_elsewhere_or_has_few_rea
 }
 
 #[test]
+fn a_homozygote_stays_one_under_a_deletion_if_it_has_the_reads_of_two_chromosomes() {
+    for (deletion, snp, carried) in [
+        ("6,7", "0,32", "4 G/G"),
+        ("15,15", "0,29", "4 G/G"),
+        ("15,15", "0,18", "4 0/G"),
+        ("6,20", "0,15", "4 0/G"),
+        ("20,6", "0,25", "4 0/G"),
+    ] {
+        let imported = import(&[
+            &format!("a 2 . TCAT T . . . GT:AD 0/1:{deletion}"),
+            &format!("a 4 . A G . . . GT:AD 1/1:{snp}"),
+        ]);
+        assert_eq!(imported.carried().pop().unwrap(), carried, "{deletion} and {snp}");
+    }
+}
+
+#[test]
+fn a_homozygous_indel_stays_one_if_its_repeat_reaches_out_of_the_deletion() {
+    for (indel, carried) in [
+        ("10 . C CAC", "6 +AC/+AC"),
+        ("10 . CAC C", "6 -2/-2"),
+        ("6 . G GTT", "6 0/+TT"),
+        ("5 . TG T", "5 0/-1"),
+    ] {
+        let imported = import(&["a 3 . CATGAC C . . . GT 0/1", &format!("a {indel} . . . GT 1/1")]);
+        assert_eq!(imported.carried().pop().unwrap(), carried, "{indel}");
+    }
+}
+
+#[test]
+fn faint_deletions_take_no_chromosome_away() {
+    let imported = import(&[
+        "a 13 . TGGAT T . . . GT:GQ:AD 0/1:50:980,20",
+        "a 14 . G A . . . GT:GQ:AD 1:50:0,980",
+        "a 15 . GATCC G . . . GT:GQ:AD 0/1:50:980,20",
+    ]);
+    assert_eq!(imported.carried(), ["12 0/-4", "14 A/A", "15 0/-4"]);
+    assert_eq!(imported.reference_at(16), Some(50));
+}
+
+#[test]
+fn an_indel_in_a_repeat_after_an_n_has_one_place() {
+    for record in ["23 . N NAT", "24 . A ATA", "25 . T TAT"] {
+        assert_eq!(import(&[&format!("a {record} . . . GT 0/1")]).carried(), ["23 0/+AT"]);
+    }
+}
+
+#[test]
 fn deletions_that_their_phase_puts_on_one_chromosome_leave_the_other() {
     for (second, within) in [("0|1", Some(50)), ("1|0", None)] {
         let imported = import(&[
@@ -344,12 +417,11 @@ fn a_deletion_is_ruled_out_only_as_surely_as_its_bases_are_seen() {
 }
 
 #[test]
-fn a_withheld_record_counts_only_for_the_sample_whose_block_claims_nothing() {
-    for (quality, sites) in [(0, 1), (40, 0)] {
-        let block = format!(
-            "a 3 . C <NON_REF> . . END=3;CONTESTED=2,9;HELD_REF=C;HELD_ALT=T,<NON_REF>;HELD_GT=0/1;HELD_AD=9,9,0;\
-             HELD_PL=90,0,90,99,99,99;HELD_SB=4,5,5,4 GT:DP:GQ 0/0:18:{quality}"
-        );
+fn a_withheld_record_counts_only_for_its_own_sample() {
+    let held = "0:C|T,<NON_REF>|0/1|9,9,0|90,0,90,99,99,99|4,5,5,4";
+    for (fields, sites) in [(held, 1), ("40:.", 0), ("0:.", 0), ("0", 0)] {
+        let block =
+            format!("a 3 . C <NON_REF> . . END=3;CONTESTED=2,9 GT:DP:GQ:HELD 0/0:18:{fields}");
         let text = text_of(&[&block]).replacen('\n', "\n##source=logstep call --gvcf\n", 1);
         let evidence = &import_text(text.as_bytes()).unwrap().1.0[&0];
         assert_eq!([evidence.sites.len(), evidence.contested.len()], [sites; 2]);

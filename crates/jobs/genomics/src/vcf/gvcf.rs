@@ -88,18 +88,13 @@ const FIELDS: &str = r#"##source=logstep call --gvcf
 ##INFO=<ID=DP,Number=1,Type=Integer,Description="Reads, less duplicates, thinned to about 250">
 ##INFO=<ID=END,Number=1,Type=Integer,Description="The last position of the block">
 ##INFO=<ID=FULL_DP,Number=1,Type=Integer,Description="What DP was before thinning, if that has dropped any reads">
-##INFO=<ID=HELD_AD,Number=.,Type=Integer,Description="AD of the withheld record">
-##INFO=<ID=HELD_ALT,Number=.,Type=String,Description="ALT of the withheld record">
-##INFO=<ID=HELD_GT,Number=1,Type=String,Description="GT of the withheld record">
-##INFO=<ID=HELD_PL,Number=.,Type=Integer,Description="PL of the withheld record">
-##INFO=<ID=HELD_REF,Number=1,Type=String,Description="REF of the withheld record">
-##INFO=<ID=HELD_SB,Number=4,Type=Integer,Description="SB of the withheld record">
 ##INFO=<ID=IMPRECISE,Number=0,Type=Flag,Description="No read spans one of the genotype's alleles, so its length is inferred">
 ##INFO=<ID=RAW_MQandDP,Number=2,Type=Integer,Description="The sum of the reads' squared mapping qualities, and their number">
 ##FORMAT=<ID=GT,Number=1,Type=String,Description="The likeliest genotype">
 ##FORMAT=<ID=AD,Number=R,Type=Integer,Description="Reads that show each allele">
 ##FORMAT=<ID=DP,Number=1,Type=Integer,Description="Reads, or in a block their mean">
 ##FORMAT=<ID=GQ,Number=1,Type=Integer,Description="The second lowest PL, or in a block its least">
+##FORMAT=<ID=HELD,Number=.,Type=String,Description="The record that this block withholds: REF|ALT|GT|AD|PL|SB">
 ##FORMAT=<ID=MIN_DP,Number=1,Type=Integer,Description="The fewest reads at any position of the block">
 ##FORMAT=<ID=PGT,Number=1,Type=String,Description="The phase of GT, for tools that sort its alleles: 0 is the reference's allele and 1 the other. With two others it is GT as this file has it">
 ##FORMAT=<ID=PID,Number=1,Type=String,Description="The phase set of PGT, which is PS">

@@ -30,7 +30,7 @@ pub fn definitions(
     let (filters, site) = (cohort::filter_definitions(filters), cohort::SITE_FIELDS);
     let masks = format!("--min-gq {min_gq} --min-dp {min_dp}");
     let given = if options.sites.is_some() { GIVEN_ID } else { "" };
-    let set = chromosome_set(genome, karyotype).map(|it| format!("\n##chrSet=<{it}>"));
+    let set = chromosome_set(genome, karyotype).map(|it| format!("\n##chrSet=<ID=1,{it}>"));
     let set = set.unwrap_or_default();
     format!(
         "##source=logstep call --caller {caller} --pgen {masks}\n{filters}{site}\n{COUNTS}{given}{set}"
@@ -48,7 +48,8 @@ fn chromosome_set(genome: &Genome, karyotype: &Karyotype) -> Option<String> {
     };
     match genome.contigs().filter_map(number).max()? {
         ..=22 => None,
-        pairs @ ..=95 => Some(format!("autosomePairCt={pairs},X,Y,XY,M")),
+        // plink2 looks for these names between commas. Outside quotes, they would make bcftools drop the line.
+        pairs @ ..=95 => Some(format!(r#"autosomePairCt={pairs},Others=",X,Y,XY,M,""#)),
         // It allows for no more. Without sex chromosomes it refuses the last few, and does not misread them.
         _ => Some("autosomePairCt=95".into()),
     }

@@ -149,7 +149,7 @@ impl<'a> Record<'a> {
         Ok(span.end)
     }
 
-    /// Writes a block of one position in its place, which claims nothing. Only logstep reads the record from its INFO, with the
+    /// Writes a block of one position in its place, which claims nothing. Only logstep reads the record from its `HELD`, with the
     /// `contested` stretch around it.
     pub fn withhold(
         &self,
@@ -167,19 +167,16 @@ impl<'a> Record<'a> {
         fields.text(";CONTESTED=").number(contested.start.max(origin) + 1 - origin);
         fields.text(",").number(contested.end - origin);
         self.write_figures(full_depth, &mut fields);
-        fields.text(";HELD_REF=").0.extend(reference);
-        fields.text(";HELD_ALT=").0.extend(alternates);
         let call = |alleles| Call { ploidy, alleles: Some(alleles), quality: 0 };
-        fields.text(";HELD_GT=").genotype(&call(genotype.map(|it| it as u32)), None);
-        fields.text(";HELD_AD=").numbers(alleles.iter().map(|it| it.1.reads).chain([0]));
-        let all = possible(likelihoods, alleles.len(), ploidy);
-        fields.text(";HELD_PL=").numbers(all.map(|(_, likelihood)| likelihood.into()));
-        fields
-            .text(";HELD_SB=")
-            .numbers(self.sides().iter().flat_map(|it| [it.forward, it.reverse]));
-        fields.text("\tGT:DP:GQ:MIN_DP:PL\t").genotype(&call([0, 0]), None);
+        fields.text("\tGT:DP:GQ:MIN_DP:PL:HELD\t").genotype(&call([0, 0]), None);
         fields.text(":").number(*depth).text(":0:").number(*depth);
-        fields.text(if ploidy == Ploidy::Diploid { ":0,0,0" } else { ":0,0" });
+        fields.text(if ploidy == Ploidy::Diploid { ":0,0,0:" } else { ":0,0:" });
+        fields.0.extend([reference, alternates].join(&b'|'));
+        fields.text("|").genotype(&call(genotype.map(|it| it as u32)), None);
+        fields.text("|").numbers(alleles.iter().map(|it| it.1.reads).chain([0]));
+        let all = possible(likelihoods, alleles.len(), ploidy);
+        fields.text("|").numbers(all.map(|(_, likelihood)| likelihood.into()));
+        fields.text("|").numbers(self.sides().iter().flat_map(|it| [it.forward, it.reverse]));
         out.record(genome, position..position + 1, |out| out.write_all(&fields.0))
     }
 

@@ -3,7 +3,7 @@
 //! Reads cross a junction and show it, unless it joins two copies of a repeat. So a stretch that has half the depth,
 //! no breakpoint and no such repeat is no likelier a loss than a dip, wherever its heterozygotes end.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use logstep_align::Genome;
 use rustc_hash::FxHashMap;
@@ -17,6 +17,10 @@ const WORD: usize = 24;
 /// alike. The Alus that any two places have nearby share far fewer.
 const SHARED_WORDS: u32 = 120;
 
+/// No Alu has so many. Two young ones are too often somewhere in the kilobases where a dip's ends may be, so shorter
+/// copies count only at the likeliest ends.
+const MORE_THAN_AN_ALU: u32 = 300;
+
 /// Depth changes anywhere within the repeat, which may so reach this far beyond where an end may be.
 const SLACK: u64 = 1000;
 
@@ -27,18 +31,24 @@ const FURTHEST: u64 = 100_000;
 pub fn are_at_both_ends(genome: &Genome, event: &Event) -> bool {
     let Range { start, end } = event.span;
     let (contig, middle) = (genome.contig_at(start).span, start.midpoint(end));
-    let bases_at = |side: usize, stated: u64, half: Range<u64>| {
-        let (whereabouts, mut bases) = (&event.ends[side], Vec::new());
+    let bases_at = |whereabouts: &RangeInclusive<u64>, stated: u64, half: Range<u64>| {
+        let mut bases = Vec::new();
         let from = whereabouts.start().saturating_sub(SLACK).max(stated.saturating_sub(FURTHEST));
         let to = (whereabouts.end() + SLACK).min(stated + FURTHEST);
         let [from, to] = [from, to].map(|it| it.clamp(half.start, half.end));
         genome.fetch(from..to.max(from), &mut bases);
         bases
     };
-    share_a_repeat(&bases_at(0, start, contig.start..middle), &bases_at(1, end, middle..contig.end))
+    let shared_at = |[first, second]: &[RangeInclusive<u64>; 2]| {
+        let first = bases_at(first, start, contig.start..middle);
+        shared_words(&first, &bases_at(second, end, middle..contig.end))
+    };
+    shared_at(&event.ends) >= MORE_THAN_AN_ALU
+        || shared_at(&[start..=start, end..=end]) >= SHARED_WORDS
 }
 
-fn share_a_repeat(first: &[u8], second: &[u8]) -> bool {
+/// The most that lie at one distance.
+fn shared_words(first: &[u8], second: &[u8]) -> u32 {
     // A word has one place, so those of a microsatellite are spread over many distances.
     let known = first.windows(WORD).zip(0i64..).filter(|(word, _)| !word.contains(&b'N'));
     let places = FxHashMap::from_iter(known);
@@ -48,7 +58,7 @@ fn share_a_repeat(first: &[u8], second: &[u8]) -> bool {
             *by_distance.entry(place - earlier).or_default() += 1;
         }
     }
-    by_distance.into_values().any(|words| words >= SHARED_WORDS)
+    by_distance.into_values().max().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -76,7 +86,8 @@ mod tests {
             (&gap, gap.clone(), false),
         ] {
             let first = [random(900), first.clone()].concat();
-            assert_eq!(share_a_repeat(&first, &[second, random(700)].concat()), expected);
+            let shared = shared_words(&first, &[second, random(700)].concat());
+            assert_eq!(shared >= SHARED_WORDS, expected);
         }
     }
 }

@@ -302,18 +302,47 @@ fn a_change_in_depth_that_nothing_confirms_does_not_pass() {
     assert_eq!(verdicts, expected);
 }
 
+/// Four dips in longer runs of homozygosity, and a loss that lacks just its own heterozygotes.
+const WITHOUT_HETEROZYGOTES: [Dip; 5] = [
+    ("within", 100..130, 0.5, 60..180, "DepthOnly"),
+    ("at_an_end", 140..170, 0.5, 140..210, "DepthOnly"),
+    ("inbred", 180..260, 0.5, 0..400, "DepthOnly"),
+    ("deep", 270..290, 0.15, 230..330, "DepthOnly"),
+    ("carrier", 300..330, 0.5, 300..330, "PASS"),
+];
+
 #[test]
 fn in_a_run_of_homozygosity_a_loss_passes_only_between_repeats() {
-    const SIZE: usize = 400_000;
+    let inbred = ("inbred_carrier", 350..370, 0.5, 0..400, "PASS");
+    let samples = [&WITHOUT_HETEROZYGOTES[..], &[inbred]].concat();
+    assert_filters(with_repeats(400_000, &[300_000..330_000, 350_000..370_000]), &samples);
+}
+
+#[test]
+fn beside_one_breakpoint_a_lack_of_heterozygotes_confirms_a_loss_only_if_it_ends_where_that_does() {
+    let (mut cohort, mut rng) = (Cohort::new(&[400_000], &[]), Rng::with_seed(3));
+    for (sample, dip, ..) in &WITHOUT_HETEROZYGOTES {
+        let before = cohort.chromosome(1000 * dip.start - 400..1000 * dip.start, &[]);
+        cohort.shear(sample, &(before + &random_bases(400, &mut rng)), 15);
+    }
+    assert_filters(cohort, &WITHOUT_HETEROZYGOTES);
+}
+
+/// An open bug: see `journal/bugs/open/dip-between-repeats-passes.md`.
+#[test]
+#[should_panic(expected = "within is not DepthOnly")]
+fn a_dip_in_a_longer_run_of_homozygosity_does_not_pass_between_repeats() {
+    let dips = WITHOUT_HETEROZYGOTES.map(|(_, dip, ..)| 1000 * dip.start..1000 * dip.end);
+    assert_filters(with_repeats(400_000, &dips), &WITHOUT_HETEROZYGOTES);
+}
+
+#[test]
+fn a_dip_does_not_pass_by_short_repeats_that_lie_well_off_its_ends() {
     let samples = [
-        ("within", 100..130, 0.5, 60..180, "DepthOnly"),
-        ("at_an_end", 140..170, 0.5, 140..210, "DepthOnly"),
-        ("inbred", 180..260, 0.5, 0..400, "DepthOnly"),
-        ("deep", 270..290, 0.15, 230..330, "DepthOnly"),
-        ("carrier", 300..330, 0.5, 300..330, "PASS"),
-        ("inbred_carrier", 350..370, 0.5, 0..400, "PASS"),
+        ("outside", 40..50, 0.5, 20..70, "DepthOnly"),
+        ("inside", 140..150, 0.5, 120..170, "DepthOnly"),
     ];
-    assert_filters(with_repeats(SIZE, &[300_000..330_000, 350_000..370_000]), &samples);
+    assert_filters(with_repeats(200_000, &[38_300..52_000, 142_000..148_300]), &samples);
 }
 
 #[test]
@@ -366,7 +395,8 @@ fn assert_filters(mut cohort: Cohort, samples: &[Dip]) {
         assert!(!own.is_empty(), "{sample}");
         for record in own {
             let is_sure = value(record, column, "CNQ").parse::<u8>().unwrap() >= 20;
-            assert_eq!((&*record[6], is_sure), (*filter, *filter == "PASS"), "{record:?}");
+            let (verdict, expected) = ((&*record[6], is_sure), (*filter, *filter == "PASS"));
+            assert_eq!(verdict, expected, "{sample} is not {filter}: {record:?}");
         }
     }
 }

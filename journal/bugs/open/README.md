@@ -24,4 +24,6 @@
 - [Three needless failures in workflows with `--each` or Snakemake](workflows-around-each.md)
 - [One hung write stops the heartbeat](hung-write-stops-the-heartbeat.md)
 - [A spliced copy of a gene may pass a false call](spliced-copy-passes-a-false-call.md)
+- [Copies give a homozygote `0/1`, or cost true variants](copies-spoil-true-variants.md)
+- [A dip between two copies of a repeat passes as a deletion](dip-between-repeats-passes.md)
 - [A stop gives up a host's finished tasks at its first failed write](stop-drops-a-sick-hosts-tasks.md)

@@ -399,6 +399,25 @@ fn a_withdrawn_patient_does_not_stay_under_the_name_that_another_sheet_has() {
 }
 
 #[test]
+fn nor_once_the_sample_has_a_further_row_under_its_new_name() {
+    for (chore, reuse) in [
+        ("true", ""),
+        ("true", "--reuse second"),
+        ("cp -r reads/B reads/copy; sh sheet B=copy", "--reuse second"),
+    ] {
+        let job = project();
+        job.sh("mv reads/B/00002_R* .; sh sheet A typo=B; cp sheet.csv first.csv; echo B >gone");
+        call(&job, "--output first");
+        job.sh(&format!(
+            "sh sheet B; {chore}; echo B,B,2,00002_R1.fq.gz,00002_R2.fq.gz >>sheet.csv"
+        ));
+        call(&job, "--output second");
+        let options = format!("first.csv --reuse first {reuse} --without gone");
+        refusal_to_pin(&job, &options, &["of the withdrawn patient B", "add typo to --without"]);
+    }
+}
+
+#[test]
 fn another_patient_whose_reads_have_come_to_the_same_path_stays() {
     let job = project();
     job.sh("sh sheet A; cp sheet.csv first.csv; echo A >gone");

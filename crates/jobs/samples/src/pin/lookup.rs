@@ -98,6 +98,11 @@ impl<'a> Wanted<'a> {
         self.sought.pin.is_none().then_some(self.sought.paths.absolute.files)
     }
 
+    /// The same for each of its rows.
+    pub fn each_row(&self) -> Result<Vec<u64>> {
+        self.given.sheet.paths_by_row(self.number as u32)
+    }
+
     /// The id that its sheet gives.
     pub fn id(&self) -> Option<EvidenceId> {
         self.sought.pin

@@ -103,6 +103,12 @@ impl Sheet {
         Ok(all)
     }
 
+    /// The digest of the absolute paths in each row of a `sample`.
+    pub fn paths_by_row(&self, sample: u32) -> Result<Vec<u64>> {
+        let folder = canonical(&self.folder)?;
+        Ok(self.rows_of(sample).iter().map(|row| row.digest(|it| folder.join(it)).files).collect())
+    }
+
     /// The absolute paths that a `sample` had, if the sheet has moved along with the folder that `was` elsewhere and
     /// `is` here now. Both start from the root of the file system.
     pub fn paths_before_move(&self, sample: u32, was: &Path, is: &Path) -> Result<Digest> {

@@ -61,6 +61,17 @@ printf '%s\n' patient,sample,gvcf P0001,P0001,done/samples/P0001.g.vcf.gz P0002,
 run logstep call --reference ref.fa --samples gvcfs.csv --output joined --pgen "${few[@]}"
 run "${call[@]}" --output tools --reuse done --each 'when=date +%N >{out}/nanoseconds'
 
+# Two unfinished jobs have failed on a third gVCF. `reading.state` has read the others, and `reusing.state` has their evidence.
+mkdir ../gvcfs && cd ../gvcfs
+cp ../call/ref.fa ../call/done/samples/*.g.vcf.gz .
+{ echo patient,sample,gvcf && for it in P000{1,2,3}; do echo $it,$it,$it.g.vcf.gz; done; } >samples.csv
+head -n 3 samples.csv >batch.csv
+run logstep call --reference ref.fa --samples batch.csv --output batch "${few[@]}"
+mv P0003.g.vcf.gz sound && head -c 1000 sound >P0003.g.vcf.gz
+fails logstep call --reference ref.fa --samples samples.csv --output reading --keep-going "${few[@]}"
+fails logstep call --reference ref.fa --samples samples.csv --output reusing --reuse batch --keep-going "${few[@]}"
+mv sound P0003.g.vcf.gz
+
 # A sample whose evidence is large enough to have an outline. Its reads and the index would only fill the archive.
 mkdir ../large && cd ../large
 run logstep simulate --output . --patients 1 --genome-size 3M

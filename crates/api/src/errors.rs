@@ -65,3 +65,8 @@ pub struct Unwritable(pub PathBuf);
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
 pub struct NoFiles(pub anyhow::Error);
+
+/// The cause of a [`BadGroup`] that tells the user to move this delivered folder away. The next one is no more open.
+#[derive(Debug, thiserror::Error)]
+#[error("{} is in the way", .0.display())]
+pub struct InTheWay(pub PathBuf);

@@ -52,7 +52,7 @@ pub use context::{Borrower, Context, Counters, LargePair, Loan, NodeContext};
 pub use delivery::{Delivered, Delivery};
 use derive_more::Display;
 pub use environment::{Environment, VariableNames};
-pub use errors::{BadGroup, Changed, Damage, FullDisk, Killed, NoFiles, Unwritable};
+pub use errors::{BadGroup, Changed, Damage, FullDisk, InTheWay, Killed, NoFiles, Unwritable};
 #[doc(hidden)]
 pub use handover::Handovers;
 pub use handover::{Cursor, Handover, SequenceId, Width};
@@ -219,6 +219,12 @@ pub trait Job: Send + Sync + 'static {
     /// Whether a source stands for just the files of its `old` items, by the names that this launch has frozen, and all
     /// of those have gone since. Its saved work then outlives them, as if they had gone before the launch.
     fn has_lost_just(&self, _old: &Listed) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Whether a source's `old` items, if another build has read them, are better done again than kept. That must be cheap,
+    /// and take just the files that those stood for. Only a job with [`Plan::group_names`] is asked.
+    fn would_read_again(&self, _old: &Listed) -> Result<bool> {
         Ok(false)
     }
 

@@ -118,6 +118,11 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         }
         Ok(())
     });
+    if let Err(error) = &done
+        && matches!(spec.state.try_exists(), Ok(true))
+    {
+        output::delivery::imprints::take_for(error, &spec.state);
+    }
     for own in ["output", "shared", "created", "attempts"].map(|name| scratch.join(name)) {
         let _ = fs::remove_dir_all(own);
     }

@@ -19,7 +19,7 @@ use logstep_io::{
     thread,
     time::Instant,
 };
-use logstep_output::named;
+use logstep_output::{delivery::imprints, named};
 use logstep_protocol::{
     file_names::Own,
     message::{
@@ -145,8 +145,9 @@ impl Reduction<'_> {
             _ = thread::spawn("trim", allocator::trim);
         } else {
             let starting = self.starting(delivery.stage, place, &keys);
-            (saved_runs, appended) =
-                self.chain_all(Input::new(delivery, &keys, runtime)?, starting)?;
+            (saved_runs, appended) = self
+                .chain_all(Input::new(delivery, &keys, runtime)?, starting)
+                .inspect_err(|it| imprints::take_for(it, &runtime.node_state.spec.state))?;
         }
         let fragments = appended.describe(place, runtime);
         Ok((Answer::Reduced { saved_runs, fragments, parts, has_more }, appended))

@@ -19,7 +19,7 @@ use logstep_state::{
 };
 use logstep_store::ranges::RangeSet;
 
-use super::history::History;
+use super::{history::History, upgrade::would_read_again};
 
 /// Sources that are listed at once. Each may take some megabytes.
 const THREADS: usize = 8;
@@ -130,7 +130,11 @@ pub fn check_nothing_is_new(
     let failed = bad_tasks::read(history.commit_log, history.records)?.all;
     let look = |&source @ (place, _): &(u32, &Source)| {
         let old = saved.expected_of(place, &settled).map(|it| it.listing);
-        first_new(job, source, old.as_ref(), (&failed, state))
+        match (first_new(job, source, old.as_ref(), (&failed, state))?, &old) {
+            // It is the file that the evidence of the old listing was made from.
+            (Some(_), Some(old)) if would_read_again(job, source.1, old, state)? => Ok(None),
+            (new, _) => anyhow::Ok(new),
+        }
     };
     let found = parallel::map_on(THREADS, &Vec::from_iter((0..).zip(&plan.sources)), look);
     match found.into_iter().filter_map(Result::transpose).next().transpose()? {

@@ -23,7 +23,7 @@ use super::{
     command::check_build,
     edits,
     finished::{check_by_output, check_finished, looks_for_edits},
-    lost_inputs,
+    lost_inputs, upgrade,
     {history::History, planned::Discard},
 };
 
@@ -81,7 +81,7 @@ fn assess_unfinished(
     spec: &JobSpec,
     mut saved: Ledger,
     &History { commit_log, records, .. }: &History,
-    Planned { plan, dependencies: new, .. }: &Planned,
+    planned @ Planned { plan, dependencies: new, .. }: &Planned,
 ) -> Result<Option<Discard>> {
     let (state, bad) = (&spec.state, &bad_tasks::read(commit_log, records)?);
     let old = relocation::dependencies_of(saved.launch(), state, new)?;
@@ -93,6 +93,7 @@ fn assess_unfinished(
     );
     // A resume drops these in any case.
     saved.redo(&edits::repaired(spec, &plan.sources, &saved, bad)?);
+    saved.redo(&upgrade::tasks_to_read_again(spec, &saved, planned)?);
     let without = |tasks: &RangeSet| {
         let mut ledger = saved.clone();
         ledger.overwrite(tasks);

@@ -36,6 +36,7 @@ use super::{
     command::settings,
     edits,
     history::{History, saved_by},
+    upgrade,
 };
 
 /// A job as one host has planned it.
@@ -92,7 +93,9 @@ impl Planned {
         let mut ledger = commit_log.ledger(records)?;
         if let Some(ledger) = &mut ledger {
             ledger.overwrite(discards);
-            self.dependencies.repaired = edits::repaired(spec, sources, ledger, &bad)?;
+            let outdated = upgrade::tasks_to_read_again(spec, ledger, self)?;
+            self.dependencies.repaired =
+                edits::repaired(spec, sources, ledger, &bad)?.plus(&outdated);
         }
         let parts = ledger.as_ref().map_or(0, |it| it.parts().len());
         let ledger = ledger.map(|it| resume::check(state, it, &self.dependencies)).transpose()?;

@@ -16,9 +16,16 @@ use crate::plans::{Dependencies, EarlierMakers};
 pub fn check(
     job: &dyn Job,
     kept: &Ledger,
-    mut old: Dependencies,
+    old: Dependencies,
     new: &Dependencies,
 ) -> Result<EarlierMakers> {
+    let makers = earlier(kept, old, new);
+    makers.iter().try_for_each(|(maker, _)| job.check_maker(maker))?;
+    Ok(makers)
+}
+
+/// The same, unchecked.
+pub fn earlier(kept: &Ledger, mut old: Dependencies, new: &Dependencies) -> EarlierMakers {
     let (mut left, ours) = (kept.reduced(Stage::FIRST), first_stage_makers(new));
     let mut makers = mem::take(&mut old.earlier_makers);
     makers.push((first_stage_makers(&old), left.clone()));
@@ -29,8 +36,7 @@ pub fn check(
         left.remove(groups);
     }
     makers.retain(|(maker, groups)| *maker != ours && !groups.is_empty());
-    makers.iter().try_for_each(|(maker, _)| job.check_maker(maker))?;
-    Ok(makers)
+    makers
 }
 
 /// Why `--overwrite` makes a finished job's output again: this build has other code for the last stage than

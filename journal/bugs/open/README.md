@@ -22,6 +22,7 @@
 - [A drain fails the job, and a lost address ends a host](hosts-that-leave-or-lose-their-address.md)
 - [One repeat stalls a large cohort, and files and threads pass their limits](costs-that-outgrow-the-job.md)
 - [Three needless failures in workflows with `--each` or Snakemake](workflows-around-each.md)
+- [Old results that `--overwrite` keeps, and one that it does not](old-results-that-overwrite-keeps.md)
 - [One hung write stops the heartbeat](hung-write-stops-the-heartbeat.md)
 - [A spliced copy of a gene may pass a false call](spliced-copy-passes-a-false-call.md)
 - [Copies give a homozygote `0/1`, or cost true variants](copies-spoil-true-variants.md)

@@ -569,3 +569,24 @@ fn a_closed_folder_that_is_moved_away_as_the_refusal_asks_comes_back_closed() {
         assert_eq!(job.sh("stat -c %a dir/A dir/B dir/C | xargs"), modes, "{how} {left}");
     }
 }
+
+#[test]
+fn so_does_one_that_each_has_refused() {
+    for how in ["", "--serial"] {
+        let job = project().args([
+            "--each",
+            "n=sh tool.sh >{out}/word",
+            "--overwrite",
+            "--deliver",
+            "dir",
+        ]);
+        let run = |how| job.start_under(&["sh", "-c", r#"umask 022; exec "$@""#, "sh"], how).wait();
+        job.sh("sh sheet A; echo echo old >tool.sh");
+        run("").assert_success();
+        job.sh("chmod 710 dir/A; echo echo new >tool.sh");
+        run(how).assert_refused(&["Move that folder away"]);
+        job.sh("mv dir/A superseded");
+        run(how).assert_success();
+        assert_eq!(job.sh("stat -c %a dir/A"), "710\n", "{how}");
+    }
+}

@@ -502,3 +502,53 @@ fn nor_does_such_a_file_have_overwrite_align_an_unfinished_jobs_samples_again() 
     assert!(!exit.stderr.contains("discards"), "{}", exit.stderr);
     assert_eq!(job.sh("cat out/samples/*/n/all | xargs"), "1 2 1 2\n");
 }
+
+#[test]
+fn so_does_the_loss_of_only_some_of_the_files_that_it_has_read_there() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = with_command("n=echo {sample} >>ran; cat /var/tmp/*.txt >{out}/all");
+    let mount = r#"mount --bind staged /var/tmp && exec "$@""#;
+    let run = |options| {
+        let host = job.start_under(&["unshare", "--mount", "sh", "-c", mount, "sh"], options);
+        host.wait().assert_success();
+        runs(&job)
+    };
+    job.sh("sh sheet A; mkdir staged; for it in 1 2; do echo $it >staged/$it.txt; done");
+    assert_eq!(run(""), "A");
+    job.sh("rm staged/2.txt; sh sheet A B");
+    assert_eq!(run("--overwrite"), "A B");
+    assert_eq!(job.sh("cat out/samples/*/n/all | xargs"), "1 1\n");
+}
+
+#[test]
+fn an_unchanged_overwrite_needs_no_folder_that_the_finished_job_has_reused() {
+    let job = with_command(CHANCE);
+    job.sh("sh sheet A B");
+    job.run("").assert_success();
+    job.sh("mv out batch; rm -r out.state ran; cp batch/samples.csv sheet.csv");
+    for chore in ["true", "rm -r batch", "true"] {
+        job.sh(chore);
+        job.run("--reuse batch --overwrite").assert_success();
+        assert_eq!(runs(&job), "");
+    }
+    job.sh("sh sheet A B C");
+    job.run("--reuse batch --overwrite").assert_refused(&["--reuse batch"]);
+}
+
+#[test]
+fn a_tool_that_it_names_is_found_again_in_a_folder_that_cannot_be_listed() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = with_command("n=echo {sample} >>ran; sh apps/tool-1.2/run >{out}/word");
+    job.sh(
+        "sh sheet 1=A 2=B; mkdir -p apps/tool-1.2; cp tool.sh apps/tool-1.2/run; chmod 111 apps",
+    );
+    let bound_by_modes = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"];
+    for expected in ["1 2", ""] {
+        job.start_under(&bound_by_modes, "--overwrite --deliver done").wait().assert_success();
+        assert_eq!(runs(&job), expected);
+    }
+}

@@ -35,7 +35,8 @@ pub struct Footprint {
     first_listings: Vec<FirstListing>,
 }
 
-/// One of a [folder for temporary files](temporary_folders). That is emptied between launches, so only new names count.
+/// One of a [folder for temporary files](temporary_folders). That is emptied between launches, so only new names count,
+/// and the loss of just a part of what the work has read there.
 #[derive(Serialize, Deserialize)]
 struct FirstListing {
     folder: OsString,
@@ -43,6 +44,8 @@ struct FirstListing {
     kinds: Vec<EntryKind>,
     /// The digests of its names of those kinds.
     names: BTreeSet<u64>,
+    /// Those of the files that the work has read.
+    read: BTreeSet<u64>,
 }
 
 /// One [`Use`].
@@ -131,7 +134,7 @@ impl Footprint {
             Examiner::since(comparer, working, &self.patterns, &|_| false).sparing_bulk();
         let (mut reader, mut standing) =
             (Reader::new(comparer, working, &self.patterns), Vec::new());
-        for FirstListing { folder, kinds, names } in &self.first_listings {
+        for FirstListing { folder, kinds, names, read } in &self.first_listings {
             let (path, place) = (PathBuf::from(folder), portable::path_of(folder.as_ref()));
             let now =
                 first_listing(&path)?.map_or_else(|| temporary_folders::list(&place, None), Ok)?;
@@ -146,6 +149,15 @@ impl Footprint {
                     place.display(),
                     name.display()
                 )));
+            }
+            let left = now.keys().filter(|it| read.contains(&digest(it))).count();
+            let vouched = reader.vouched_in(&place);
+            let is_excused = |it: &&OsString| read.contains(&digest(it)) && !now.contains_key(*it);
+            if left > 0
+                && left + vouched.iter().filter(is_excused).count() < read.len()
+                && !comparer.may_differ(&place)
+            {
+                return Ok(Err(format!("{} has lost an entry", place.display())));
             }
             standing.push(Use { path, version: Version::Listing(now).into_former() });
         }
@@ -175,7 +187,13 @@ impl FirstListing {
             kinds.extend((!kinds.contains(kind)).then_some(*kind));
         }
         let names = all.iter().filter(|it| kinds.contains(it.1)).map(|it| digest(it.0)).collect();
-        Some(Self { folder: former.path.clone().into(), kinds, names })
+        let read =
+            uses.iter().filter(|it| it.version.is_read() && it.path.parent() == Some(&former.path));
+        let read = read
+            .filter_map(|it| it.path.file_name())
+            .filter(|it| all.get(*it) == Some(&EntryKind::File));
+        let read = read.map(digest).collect();
+        Some(Self { folder: former.path.clone().into(), kinds, names, read })
     }
 }
 

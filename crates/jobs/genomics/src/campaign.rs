@@ -521,6 +521,10 @@ impl Job for Campaign {
         self.project().has_lost_just(old)
     }
 
+    fn would_read_again(&self, old: &Listed) -> Result<bool> {
+        imports::would_read_again(old, self.project())
+    }
+
     fn check_none_is_lost(&self, new: &[Source], old: &[Listed], state: &Path) -> Result<()> {
         self.project().check_none_is_lost(new, old, state)
     }

@@ -9,8 +9,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use logstep_api::InTheWay;
 use logstep_io::fs::{self, unreadable};
-use logstep_state::files;
+use logstep_state::{files, warn};
 use logstep_store::storage::{ensure_dir, patiently, sync_dir};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -37,6 +38,20 @@ pub fn take(state: &Path, place: &Path) -> Result<()> {
         sync_dir(&imprint).and_then(|()| sync_dir(&folder))
     };
     patiently(take).with_context(|| format!("cannot note the permissions of {}", place.display()))
+}
+
+/// The same, on the way to a refusal, which matters more.
+pub fn take_or_warn(state: &Path, place: &Path) {
+    if let Err(error) = take(state, place) {
+        warn(&[format!("{error:#}")]);
+    }
+}
+
+/// The same for the folder that a reducer's `error` has found [in the way](InTheWay), if any.
+pub fn take_for(error: &anyhow::Error, state: &Path) {
+    if let Some(InTheWay(place)) = error.downcast_ref() {
+        take_or_warn(state, place);
+    }
 }
 
 /// Closes a `new` folder as the one was that has left a `place`. If the user has put an empty one there, that decides instead.

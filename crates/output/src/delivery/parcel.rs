@@ -183,7 +183,10 @@ impl Courier<'_> {
                     Err(error) if is_trouble(&error) => return Err(error),
                     // The user has taken it away just now.
                     Err(_) if files::rename(new, &place).is_ok() => {}
-                    Err(refusal) => return Ok(Arrival::Refused(format!("{refusal:#}"))),
+                    Err(refusal) => {
+                        imprints::take_or_warn(self.state, &place);
+                        return Ok(Arrival::Refused(format!("{refusal:#}")));
+                    }
                 }
             }
             renamed => renamed.with_context(|| cannot_create(&place))?,

@@ -1,6 +1,10 @@
 //! Needless failures under Slurm or Snakemake, and as a cohort grows.
 
-use crate::{examples::batch_job, harness::Job};
+use crate::{
+    examples::batch_job,
+    harness::{Job, machine},
+    last_copy::{MEND_C, SPOIL_C, project},
+};
 
 const SIMULATE: &str = "logstep simulate --output . --patients 3 --genome-size 5k --depth 5 &&
     logstep index ref.fa";
@@ -54,4 +58,19 @@ fn an_output_that_holds_only_empty_folders_is_free() {
     let job = Job::grouping(b"line\n");
     job.sh("mkdir -p out/samples");
     job.finish([job.start("--threads 1")]);
+}
+
+#[test]
+#[should_panic(expected = "results of two versions")]
+fn overwrite_takes_a_new_program_of_the_systems_while_the_job_is_unfinished() {
+    assert!(machine::have_root(), "results of two versions cannot be shown without root");
+    let job = project().args(["--each", "n=/usr/bin/factor >{out}/word", "--keep-going"]);
+    job.sh(&format!("echo echo old >tool.sh; chmod +x tool.sh; {SPOIL_C}"));
+    let mount = r#"mount --bind tool.sh /usr/bin/factor && exec "$@""#;
+    let run =
+        || job.start_under(&["unshare", "--mount", "sh", "-c", mount, "sh"], "--overwrite").wait();
+    run().assert_refused(&["truncated"]);
+    job.sh(&format!("echo echo newer >tool.sh; {MEND_C}"));
+    run().assert_success();
+    assert_eq!(job.sh("cat out/samples/*/n/word | uniq"), "newer\n", "results of two versions");
 }

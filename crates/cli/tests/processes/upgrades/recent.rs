@@ -157,6 +157,57 @@ fn mix_callers_is_no_leave_to_keep_its_reading_of_gvcfs_that_the_sheet_names() {
     ));
 }
 
+/// The two unfinished jobs of gVCFs. The first has read them, and the second has reused their evidence.
+const OF_GVCFS: [(&str, &str); 2] = [("reading", ""), ("reusing", "--reuse batch --mix-callers")];
+
+fn unfinished_jobs_read_their_gvcfs_again(options: &str) {
+    let Some(project) = Project::unpack_with_todays_build("4d26361e-gvcfs", "gvcfs") else {
+        return;
+    };
+    project.sh(&format!("{CALL} --output fresh"));
+    for (output, own) in OF_GVCFS {
+        project.sh(&format!(
+            "{CALL} --output {output} {own} {options} && cmp {output}/cohort.vcf.gz fresh/cohort.vcf.gz"
+        ));
+    }
+}
+
+#[test]
+fn nor_does_a_resume_keep_that_reading() {
+    unfinished_jobs_read_their_gvcfs_again("");
+}
+
+#[test]
+fn nor_does_an_overwrite_of_an_unfinished_job() {
+    unfinished_jobs_read_their_gvcfs_again("--overwrite");
+}
+
+#[test]
+fn but_a_saved_sample_whose_gvcf_is_gone_is_kept() {
+    let Some(project) = Project::unpack_with_todays_build("4d26361e-gvcfs", "gvcfs") else {
+        return;
+    };
+    project.sh(&format!("{CALL} --output fresh && rm P0001.g.vcf.gz"));
+    for (output, own) in [("reading", "--overwrite --mix-callers"), OF_GVCFS[1]] {
+        let said = project.sh(&format!("{CALL} --output {output} {own} 2>&1"));
+        assert!(said.contains("the evidence of P0001 is from caller version 8"), "{said}");
+        assert_eq!(project.genotypes(output), project.genotypes("fresh"));
+    }
+}
+
+#[test]
+fn a_gvcf_that_has_moved_to_anothers_place_is_not_read_beside_its_saved_work() {
+    let Some(project) = Project::unpack_with_todays_build("4d26361e-gvcfs", "gvcfs") else {
+        return;
+    };
+    project.sh("mv P0001.g.vcf.gz P0002.g.vcf.gz");
+    for options in ["reading", "reusing --reuse batch"] {
+        let said =
+            project.sh(&format!("! {CALL} --mix-callers --overwrite --output {options} 2>&1"));
+        assert!(said.contains("P0002.g.vcf.gz is new or has changed"), "{said}");
+    }
+}
+
 #[test]
 fn overwrite_says_why_it_leaves_a_campaign_of_another_caller_version() {
     let Some(project) = Project::unpack_with_todays_build("4d26361e", "call") else { return };

@@ -101,14 +101,28 @@ impl Delivery for Campaign {
             self.check_folder(*folder, sample, sets, (&keys, &common))
         };
         let checked = parallel::map(found, check).into_iter().collect::<Result<Vec<_>>>()?;
-        let is_older = |it: &Maker| it.source().is_none() && maker::other_version(it).is_some();
-        let older = found.iter().zip(&checked).filter(|(_, it)| it.as_ref().is_ok_and(is_older));
-        let older = Vec::from_iter(older.map(|(folder, _)| folder.name));
-        if self.options.gvcf && !older.is_empty() {
+        let older = |are_imported: bool| {
+            let is_older = |it: &Maker| {
+                it.source().is_some() == are_imported && maker::other_version(it).is_some()
+            };
+            let older =
+                found.iter().zip(&checked).filter(|(_, it)| it.as_ref().is_ok_and(is_older));
+            let older = Vec::from_iter(older.map(|(folder, _)| folder.name));
+            (!older.is_empty()).then(|| maker::some_of(&older))
+        };
+        let gvcfs = older(false).filter(|_| self.options.gvcf).map(|names| {
+            format!(
+                "the delivered gVCFs of {names} are of another caller version, and may differ from any that this one \
+                 writes in the output"
+            )
+        });
+        let readings = older(true).map(|names| {
+            format!("the delivered evidence of {names} is another caller version's reading of their gVCFs")
+        });
+        for warning in gvcfs.into_iter().chain(readings) {
             print_line(&format!(
-                "logstep: warning: the delivered gVCFs of {} are of another caller version, and may differ from any that \
-                 this one writes in the output. Move a folder away to have it delivered again",
-                maker::some_of(&older)
+                "logstep: warning: {warning}. Move a folder away to have it delivered again. If it is closed to some \
+                 people, leave an empty one with its permissions"
             ));
         }
         Ok(checked.into_iter().map(Result::err).collect())

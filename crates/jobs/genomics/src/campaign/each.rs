@@ -19,9 +19,11 @@ use std::{
     time::SystemTime,
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Error, Result, bail, ensure};
 use logstep_align::Genome;
-use logstep_api::{Attempt, BadGroup, Context, Emit, Place, Setting, Use, VariableNames, Watching};
+use logstep_api::{
+    Attempt, BadGroup, Context, Emit, InTheWay, Place, Setting, Use, VariableNames, Watching,
+};
 
 use self::{
     cores::Cores,
@@ -277,14 +279,15 @@ impl Task<'_> {
             }
         }
         if let Some((parcel, change)) = outdated {
-            bail!(self.failure(
+            let failure = self.failure(
                 subject.name,
                 &format!(
                     "{} has its results already, and a program or a file that it used has changed since: {change}. \
                      Move that folder away and give --overwrite, or accept the change by --assume-unchanged PATH",
                     parcel.display()
                 )
-            ));
+            );
+            return Err(Error::new(InTheWay(parcel)).context(failure));
         }
         let shelved = iter::once_with(|| Held::open(&subject.shelf(cx), subject, cx));
         for held in own.iter().map(|it| open(&it.archived.output)).chain(shelved) {

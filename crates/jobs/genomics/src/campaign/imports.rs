@@ -4,20 +4,25 @@ use std::{os::unix::fs::FileExt, path::Path};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_align::Genome;
-use logstep_api::{Context, Emit, InputFile, print_line};
+use logstep_api::{Context, Emit, InputFile, Listed, print_line};
 use logstep_compressed::{Format, Reader};
 
-use super::{relay, reuse::Candidates};
+use super::{
+    gone::Project,
+    relay,
+    reuse::Candidates,
+    work::{Rows, Work},
+};
 use crate::{
     Caller, Options,
-    archive::{Chunk, Contents},
+    archive::{Chunk, Comparison, Contents, unless_trouble},
     crew::Crew,
     fastq,
     grid::window_start,
     import,
     index::Dictionary,
     maker,
-    sheet::{Lane, Row, Sex, Sheet},
+    sheet::{Files, Lane, Row, RowSet, Sex, Sheet},
     spool::Spool,
     study::{Sample, Study},
 };
@@ -82,6 +87,35 @@ pub fn check_mix(sheet: &Sheet, candidates: &[Candidates], options: &Options) ->
         ),
         _ => Ok(()),
     }
+}
+
+/// See [`Job::would_read_again`](logstep_api::Job::would_read_again). It would if the source is a gVCF that is still
+/// there, and that was read, or was stood for by evidence which is [passed over](maker::reason_to_read_again) now.
+pub fn would_read_again(old: &Listed, Project { folders, options, .. }: Project) -> Result<bool> {
+    let Ok(Rows { sets, candidates, .. }) = postcard::from_bytes(&old.source.data) else {
+        return Ok(false);
+    };
+    if !sets.iter().flat_map(RowSet::libraries).any(|it| it.0 == crate::sheet::Format::Gvcf) {
+        return Ok(false);
+    }
+    let is_the_same = || {
+        let files = Files::find(&sets, folders)?;
+        let item = (old.items)().next().context("its listing is lost")??;
+        match Work::of_item(item, 0)? {
+            Work::Lane(then, _) => {
+                let sizes = |lane: Lane| lane.files.into_iter().map(|(path, it)| (path, it.bytes));
+                Ok(files.lanes().flat_map(sizes).eq(sizes(then)))
+            }
+            Work::Archived { archived, .. } => {
+                let taken =
+                    candidates.all.iter().find(|it| it.archived.receipt == archived.receipt);
+                let Some(taken) = taken.filter(|it| it.unfit.is_some()) else { return Ok(false) };
+                let comparison = taken.compare((&sets, &files), folders, &options.trust, false)?;
+                Ok(matches!(comparison, Comparison::Same { .. }))
+            }
+        }
+    };
+    Ok(unless_trouble(is_the_same())?.unwrap_or(false))
 }
 
 /// The map task of the gVCF that a `lane` has, whose path starts from `folder`.

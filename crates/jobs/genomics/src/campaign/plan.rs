@@ -64,9 +64,15 @@ pub fn make(
     let earlier = saved.and_then(|saved| decode(saved).ok());
     let (mut left, mut gone) = (Options { reuse: Vec::new(), ..options.clone() }, Vec::new());
     for output in &options.reuse {
-        let is_gone =
-            may_lack_outputs && !output.try_exists().with_context(|| unreadable(output))?;
+        let is_gone = match may_lack_outputs {
+            true => !output.try_exists().with_context(|| unreadable(output))?,
+            false => matches!(output.try_exists(), Ok(false)),
+        };
         if is_gone { &mut gone } else { &mut left.reuse }.push(output.clone());
+    }
+    if !(may_lack_outputs || gone.is_empty() || only_commands_are_left((&sheet, &study), project)?)
+    {
+        left.reuse.clone_from(&options.reuse);
     }
     let outputs = reuse::Outputs::open(&study, &left, own)?;
     let mut candidates = outputs.find(&mut study)?;
@@ -121,6 +127,14 @@ pub fn make(
         plan.inputs.extend(lane_names(&study, &plan.sources)?);
     }
     Ok(plan)
+}
+
+/// Whether `--overwrite` has only the results of `--each` to check, since the old output has each sample as the sheet does.
+/// Like any finished job, it then needs no folder of `--reuse`.
+fn only_commands_are_left(samples: (&Sheet, &Study), project: Project) -> Result<bool> {
+    let Options { replaces: Some(output), each, .. } = project.options else { return Ok(false) };
+    Ok(each.is_given()
+        && unless_trouble(finished::check_samples(samples, output, project))?.is_ok())
 }
 
 /// [Checks](bam::check_libraries) each sample that names a library, but not for all its BAM files. Once files of one are gone, it is too late.

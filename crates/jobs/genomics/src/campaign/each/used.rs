@@ -51,7 +51,9 @@ impl Used {
     ) -> Result<Self> {
         let shell = &task.commands.shell;
         let (files, footprint) = match shell.is_watched() {
-            true => (systems_programs(&uses, task), Some(footprint_of(uses, task)?)),
+            true => {
+                (systems_programs(&uses, task), Some(footprint_of(uses, (script, programs), task)?))
+            }
             false => (files_named_by(script), None),
         };
         let mut uncompared = BTreeMap::new();
@@ -88,7 +90,8 @@ impl Used {
         if uses.is_empty() && files_named_by(script).iter().any(is_own) {
             return Ok(unknown);
         }
-        Ok(Self { programs, footprint: Some(footprint_of(uses, task)?), ..unknown })
+        let footprint = Some(footprint_of(uses, (script, &programs), task)?);
+        Ok(Self { programs, footprint, ..unknown })
     }
 
     /// The uses as they are now, for a command that would find these `programs`, or else what has changed.
@@ -115,13 +118,21 @@ impl Used {
     }
 }
 
-/// It has no other sample's name, even one that the command has read in a list.
-fn footprint_of(uses: Vec<Use>, task: &Task) -> Result<Vec<u8>> {
+/// It has no other sample's name, even one that the command has read in a list. But the `script` and its `programs` are
+/// published with it, so their names are not hidden: only a listing could find them again, and their folders may allow none.
+fn footprint_of(
+    uses: Vec<Use>,
+    (script, programs): (&str, &[PathBuf]),
+    task: &Task,
+) -> Result<Vec<u8>> {
+    let paths = words_of(script).map(Path::new).chain(programs.iter().map(PathBuf::as_path));
+    let published = BTreeSet::from_iter(paths.flatten());
     let all = || task.study.samples.iter().map(|it| it.name.clone()).collect();
     let samples = task.commands.samples.get_or_init(all);
     let is_private = |name: &OsStr| {
-        runs_of_words(&name.to_string_lossy())
-            .any(|it| it != task.sample.name && samples.contains(it))
+        !published.contains(name)
+            && runs_of_words(&name.to_string_lossy())
+                .any(|it| it != task.sample.name && samples.contains(it))
     };
     task.cx.footprint(uses, &is_private)
 }
@@ -152,7 +163,6 @@ fn systems_programs(uses: &[Use], task: &Task) -> BTreeSet<PathBuf> {
 /// Those that a word of a `script` leads to, by itself or by `$PATH`.
 fn files_named_by(script: &str) -> BTreeSet<PathBuf> {
     let folders = Vec::from_iter(env::var_os("PATH").iter().flat_map(env::split_paths));
-    let words = script.split(|it: char| !it.is_alphanumeric() && !"_.+-/".contains(it));
     let file_of = |word: &str| {
         let on_path = folders.iter().filter(|_| !word.contains('/')).map(|it| it.join(word));
         // Most words are no paths at all, and any error says so.
@@ -161,7 +171,12 @@ fn files_named_by(script: &str) -> BTreeSet<PathBuf> {
             .chain(on_path)
             .find(|it| fs::metadata(it).is_ok_and(|it| it.is_file()))
     };
-    words.filter(|it| !STARTERS.contains(it)).filter_map(file_of).collect()
+    words_of(script).filter(|it| !STARTERS.contains(it)).filter_map(file_of).collect()
+}
+
+/// Those that may be paths.
+fn words_of(script: &str) -> impl Iterator<Item = &str> {
+    script.split(|it: char| !it.is_alphanumeric() && !"_.+-/".contains(it))
 }
 
 /// That of a file, if there is one. A node reads each version once.

@@ -176,7 +176,7 @@ a MooseFS file server on one machine.
 - [A check of teams and group commit](check-of-teams.md): campaigns of many samples under faults, and the fault tests that were changed.
 - [A check of errands and revisions](check-of-errands.md): 642 runs under aimed faults, and the fault tests that were changed.
 - [A check of teams of several](check-of-teams-of-several.md): 390 runs under faults, with releases, `--each` and kept alignments.
-- [A review of the changed tests](review-of-changed-tests.md): those that came with teams of several, and one that hid a wrong answer.
+- [A review of the changed tests](review-of-changed-tests.md): those that came with teams of several, and one that hid a wrong answer. Then [an independent review of those since 9f6d6465](review-of-changed-tests.md#from-9f6d6465-to-c3423fcc).
 - [The check of 0.3.0](check-of-0.3.0.md): recorded histories against each promise, before and after the last fix.
 - [A review of the tests that changed for 0.3.0](review-of-tests-for-0.3.0.md).
 - [0.3.0 against d638dbd3](timing-of-0.3.0.md): five whole jobs, of which three got slower.

@@ -49,3 +49,40 @@ The review read teams of several, resumed saves, races of errands, the shared la
 Dealing by group was quadratic in the nodes within one tick, which 43a61dc3 mends. The example `large_leader` has no teams, so nothing measures that dealing at 8,000 hosts.
 
 **A wrong guess** was that a `--reduce` command without `--map` would newly race itself under `--host-path`, since such a job claims no side effects. In one trial it was started twice both before and after the change, and its file was whole.
+
+## From 9f6d6465 to c3423fcc
+
+An independent review read each change that these 71 commits make to a test, harness, rig or benchmark's truth that 9f6d6465 had, beside the product's code.
+It compiled nothing and ran no suite, so the restored tests were read and not run. It tried one doubt on two builds.
+
+**Two tests that passed are now expected to fail, since a fix brought back a false call.** A third had been narrowed so that it missed a wrong haplotype, and is restored.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `foreign::an_exon_is_known_in_a_region_where_no_read_shows_its_end` | 2fe9c974 made it an expected failure | **Weaker, and open.** The test was right, and a spliced copy's SNP passes again. `bench/spliced` has a false call in 28 of 7,200 exons, where it had 2. The README lists it, and [two mends were tried](bugs/open/spliced-copy-passes-a-false-call.md). To restore it, a region must see its neighbour's intron |
+| `copies::a_lack_of_heterozygotes_confirms_a_loss_only_if_it_ends_where_that_does`, and `events::a_long_dip_is_not_confirmed_by_a_run_of_homozygosity_that_is_plainly_longer` | Their dips lost the repeats at their ends, in 09186190 and bc8652c7. The first test's four then failed the filter whatever their SNPs | **Weaker, and open.** ac66ac73 checks the rule on heterozygotes again, beside one breakpoint. It also brings back the old scenario, but as an expected failure: [such a dip now passes](bugs/open/dip-between-repeats-passes.md). Its reads are those of a true loss, so to restore it would filter those too |
+| `harness/file_faults.c` | Since d388a690, calls go by `/proc/self/fd` if another account could rename the state folder. Only `mkdir` was taught that | **Weaker on some machines, and open.** If the build lies on a file server, or below another's or a group-writable folder, a pattern like `*/out.state*` misses `open64`, `rmdir`, `unlink` and `rename` there. Below root's own local folders nothing changes. `PLAIN(a)` for those four would restore it |
+| `import::the_atoms_of_any_allele_make_its_haplotype` | 3f9f8699 had it stop before the step that makes the records | **Was weaker, and hid a wrong answer. Restored in a423029a,** with a fix. Of 2,971 drawn alleles, a cohort spelt another haplotype for 3, and for none before that change. Each had a `1/1` SNP inside its own `1/1` deletion |
+| `file_systems::nfs` and `gluster` | A rig that has not started is tried once more | **Was weaker for NFS. Restored in d54c5b3c.** One version's failed mount had the other's failed scenario tried again. Now justified: a version whose hosts have all mounted gets no second try |
+| `test_but_the_same_step_keeps_its_saved_tasks_if_it_is_tried_again` | A script's own retry is another step | Justified. [The mechanism is gone](python-outcomes.md), and the guide says so. The scenario stays and checks the output, and a resume's retry must still keep its tasks |
+| `test_a_task_that_wakes_after_its_step_changes_no_file` | The late task writes through a mapping | Justified. A `write` now waits for the tracer, which the test has stopped. The same files are compared |
+| `test_nor_may_tasks_fill_in_a_file_that_it_begins_anew_but_on_the_users_word` | A resume that would lose a saved task's row must be refused | Justified. The old test accepted that loss |
+| `test_a_frames_columns_come_back_as_they_were` | Categories that differ between tables come as plain values | Justified. That is what `pd.concat` gives, and the changelog has it. Equal categories must keep their order |
+| Four more in `test_buckets.py` | They call a step's two halves, in place of `Table.joined` | As strict |
+| `test_lead.py`, `test_resumes.py`, `test_safety.py` | `JobAborted` for `JobFailed` | As strict |
+| `two_versions::an_edit_does_not_hide_behind_an_open_for_writing`, and a task of `nfs.sh` | The process that is declined a read-write open goes on to read | Justified. The old commands now fail their task, which `fence` asserts. The assertions stay |
+| `two_versions::a_name_that_comes_or_goes_in_the_working_folder_stops_the_job_once_a_task_uses_it` | Another message, and its resume lists by an import | As strict. The shell's resume is in `so_is_one_that_any_other_kind_of_pattern_fits` |
+| `a_swap_of_the_state_folder_just_after_its_check_diverts_no_call` | It must now pass, in a group-writable folder | Justified. Elsewhere only the owner or root can make the swap, which would still divert that call |
+| `a_stranger_on_a_missing_hosts_port_does_not_stop_a_minority` | It must now pass | As strict: it has moved unchanged. The new expected failure in its place tries nothing without root |
+| `access::a_withdrawn_samples_closed_file_closes_none_of_another_job` | The file has two links, not three | Justified. The same patient's new file must be closed, and the other job's still open |
+| `cram` and `cram_round_trip`, the indexes | An unplaced slice has a span of 1 | Justified. All other bytes are still samtools'. No test has pysam read them |
+| `cram`'s read groups, `sheet_edits::overwrite_takes_no_evidence_that_a_run_from_scratch_would_not_make` | A second library's reads have other names | Justified. The old input is now refused, which `bam_input` asserts |
+| `choice_of_evidence`, `reuse`, `superseded`, `upgrades::steps` | A forged manifest loses its `checksums.tsv` | Justified. It would now be refused as damaged, before the check that is under test |
+| `linked_crams`, `superseded`, `upgrades::from_0_2_0`, `examples`, `caller_version` | More exact refusals, a refusal for a warning, hidden files, and a larger corpus | As strict, or stricter |
+| `upgrades::recent`, `format-12.json`, the row of caller version 8 | They are of 4d26361e, not of the first candidate for 0.3.0 | Justified. [That candidate had taken an earlier build's numbers](bugs/storage/upgrade-numbers-of-4d26361e.md). All scenarios stay. Nothing now opens folders that the candidate made |
+| `gvcf_input::every_passing_genotype_of_each_caller_is_kept_without_an_index`, and three cases of `import` | Gaps lie further left, so one `./.` is `0/0`, and one deletion is written a base later | Justified. Each new expectation spells the same haplotype as its input |
+| `satellites::a_short_array_is_called_and_a_long_one_is_listed_whole_though_a_tile_is_mostly_unique` | The unique stretch is called, and not listed | Justified. The old test demanded the loss of true calls. No false one may appear there |
+| `monitor::the_bytes_of_a_save_that_has_just_ended_are_not_a_reducers` | It is of a map task | Justified. A save has its own clock, and the test before it asserts that this moves no reducer's |
+| The planted bug `overwritten-while-staged` | It follows the code | As strict. It was not planted again |
+| `bench/spliced`, `.config/nextest.toml`, `record-release.sh`, and tables of cases | More kinds, slots and rows | As strict. No truth, limit or seed has changed, and no retry is added |
+| Unit tests, `mpirun`, `calls::qc`, the simulator and the model checker | New fields, columns, helpers and format numbers | As strict. No rule or excuse has changed |

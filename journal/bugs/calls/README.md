@@ -92,6 +92,7 @@
 - [`--cnv` filtered deletions between repeats, and whole chromosomes](losses-between-repeats-filtered.md)
 - [Ordinary people's sequence was taken for spliced copies and microbes](ordinary-sequence-taken-for-copies.md)
 - [Others' spliced copies filtered a carrier who had none](others-copies-filter-a-carrier.md)
+- [A spliced copy made a sure heterozygote of a homozygote](copy-makes-a-homozygote-heterozygous.md)
 - [`--ped` misread a `.psam` file without families](ped-misreads-psam.md)
 - [plink2 misread or refused the sites](plink2-misreads-the-sites.md)
 - [True SNPs beside a run were taken for fading](snps-beside-runs-taken-for-fading.md)

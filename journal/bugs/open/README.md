@@ -25,6 +25,6 @@
 - [Old results that `--overwrite` keeps, and one that it does not](old-results-that-overwrite-keeps.md)
 - [One hung write stops the heartbeat](hung-write-stops-the-heartbeat.md)
 - [A spliced copy of a gene may pass a false call](spliced-copy-passes-a-false-call.md)
-- [Copies give a homozygote `0/1`, or cost true variants](copies-spoil-true-variants.md)
+- [Duplications and rows of short units lose true calls](repeated-sequence-loses-true-calls.md)
 - [A dip between two copies of a repeat passes as a deletion](dip-between-repeats-passes.md)
 - [A stop gives up a host's finished tasks at its first failed write](stop-drops-a-sick-hosts-tasks.md)

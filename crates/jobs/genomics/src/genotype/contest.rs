@@ -2,7 +2,7 @@
 //!
 //! One person's copy must not cost everybody else a variant. So a record is filtered only if its contested carriers
 //! far outnumber those whose own reads prove it. Otherwise it is genotyped again without the contested samples.
-//! A variant that others with the copy lack is left alone.
+//! A variant that others with the copy lack is kept, but its contested carriers' genotypes are unsure.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -20,6 +20,9 @@ pub struct Contests {
 
 /// If so many percent of the contested samples lack a variant, it is not their copy that has it.
 const CLEARING: usize = 15;
+
+/// The copy's reads of the reference then make a homozygote look like a heterozygote, and about one such call in five is wrong.
+const QUALITY_BESIDE_A_COPY: u8 = 7;
 
 /// A copy goes unnoticed in fewer than one of so many samples that have it.
 const UNNOTICED: usize = 10;
@@ -57,6 +60,11 @@ impl Contests {
             }
         }
         if without >= 2 && 100 * without >= CLEARING * all {
+            let carriers = here.iter().filter(|it| it.1).map(|it| it.0);
+            variant.recall(carriers, |call| Call {
+                quality: call.quality.min(QUALITY_BESIDE_A_COPY),
+                ..*call
+            });
             return Ok(());
         }
         let Some(&(.., span)) = here.first() else { return Ok(()) };

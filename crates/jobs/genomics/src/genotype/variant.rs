@@ -90,14 +90,23 @@ impl Variant {
 
     /// Gives each of these `samples` a class of its own, with no genotype.
     pub(super) fn withhold(&mut self, samples: impl Iterator<Item = usize>) {
+        self.recall(samples, |call| Call::missing(call.ploidy));
+    }
+
+    /// Gives each of these `samples` a class of its own, with its call `changed`.
+    pub(super) fn recall(
+        &mut self,
+        samples: impl Iterator<Item = usize>,
+        changed: impl Fn(&Call) -> Call,
+    ) {
         for sample in samples {
             let (number, new) = (self.class_of[sample] as usize, self.classes.len() as u32);
             let (class, call) = &mut self.classes[number];
             if class.samples == 1 {
-                *call = Call::missing(call.ploidy);
+                *call = changed(call);
             } else {
                 class.samples -= 1;
-                let own = (Class { samples: 1, ..class.clone() }, Call::missing(call.ploidy));
+                let own = (Class { samples: 1, ..class.clone() }, changed(call));
                 self.classes.push(own);
                 self.class_of[sample] = new;
             }

@@ -1,16 +1,6 @@
-# Copies give a homozygote `0/1`, or cost true variants
+# Duplications and rows of short units lose true calls
 
-An independent test found all three, which are older than [the rule on ordinary people](../../ordinary-people.md).
-
-## A spliced copy that lacks a variant
-
-**Shows.** Of 12 people, about half have a spliced copy of each gene. 14 sure genotypes are wrong, such as a true `1/1` that passes as `0/1` with `GQ` 99. And 64 sure carriers have no record in their own gVCFs.
-
-**Cause.** `Contests::settle` leaves a site alone once several contested samples lack the variant. The others are then genotyped with their copies' reads of the reference.
-
-**To try.** Let the site pass, and cap the `GQ` of contested samples with mixed reads.
-
-**Test.** Expected to fail: `foreign::a_copy_that_lacks_a_variant_makes_no_heterozygote_of_a_homozygote`.
+An independent test found these, which break [the rule on ordinary people](../../ordinary-people.md).
 
 ## Long duplications
 
@@ -25,3 +15,7 @@ An independent test found all three, which are older than [the rule on ordinary 
 **Shows.** Seven rows of 80 to 94 kb, with units of 84 to 340 bases that differ by 2 to 5%, are taken for satellite. The person has the reference's arrangement, and 1,299 of 1,841 true SNPs are absent, where d638dbd3 misses 15. One is a sure `0/0` under `--sites`, for a reason that is not known.
 
 **Cause.** Arrays are known from the reference alone, so a person whose array is the reference's is not called there either. There is no test yet: it takes a reference of some 30 Mb.
+
+## Short duplications that lie a little way off
+
+**Shows.** In one person with about 300 structural variants, 11 true SNPs that d638dbd3 passes fail `PossibleCopy`. They are in short duplications that lie about 2 kb off, or hold a deletion. It has not been looked into, and has no test.

@@ -42,7 +42,7 @@ pub enum Fault {
     /// A background job that has written a file has failed, and the command has not asked how it went.
     #[error(
         "`{program}` has written a file and failed in the background, {status}. To deal with that \
-         yourself, `wait` for it by its id, as in `wait $! || ...`"
+         yourself, test the status of a `wait` for it, as in `wait $! || ...`"
     )]
     Background {
         /// Its name.

@@ -17,5 +17,5 @@ A worker waits for a daemon that has written in the call's folder or holds a pat
 
 **Tests.** `failed_writes::a_background_job_that_writes_a_file_and_fails_fails_its_task`, the three tests after it, and the daemons in `test_left_running.py`.
 
-**Cost.** `wait` is a function in the command's shell. A daemon that writes there for ever fails its step after 10 s. A script that the command runs must still check its own jobs, and so must `wait $a; wait $b`, which drops the first status as `a; b` does.
+**Cost.** `wait` is a function in the command's shell. A daemon that writes there for ever fails its step after 10 s. A script that the command runs must still check its own jobs. A `wait` whose status the text plainly drops excuses nothing, but a text that has `$?` anywhere is taken to look at it.
 A job that ends in such a test still fails if its text also has `exit`, `return` or `false`: write `if`. A daemon that has written there counts as at work while it polls a `SimpleQueue` with a timeout, or its event loop has a timer.

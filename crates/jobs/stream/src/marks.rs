@@ -226,7 +226,7 @@ impl<'a> Marker<'a> {
             // Nothing looks at its status, so the watcher is not told of that.
             "wait"
                 if start == command.span.start
-                    && arguments.iter().any(|it| it.1 == "-n")
+                    && !arguments.is_empty()
                     && fates.last == Fate::Dropped
                     && !fates.is_returned
                     && !text.contains("$?")

@@ -28,6 +28,6 @@ Whether a step is tried again with writable arrays is now the worker's decision,
 ## What still reads words
 
 - The worker, for the errors that NumPy and Cython give for a read-only array. They have no kind of their own.
-- `_storage.is_trouble`, for the number of an error that a helper command prints.
+- `_storage.is_trouble`, for the number of an error that a command of the program prints.
 - The search for `__cause__`, by the first line that a worker has itself written.
 - In the engine, three refusals that pass between hosts as text: `is_of_a_change`, `is_still_running` and `is_needless`.

@@ -7,16 +7,16 @@ Many pages are of mechanisms that [pinned sheets](../pinned-sheets.md), [the fen
 
 | Area | Pages |
 | --- | --- |
-| [Open](open/README.md) | 14 |
-| [The state folder and the output](storage/README.md) | 101 |
-| [Hosts, waves and failures](control/README.md) | 104 |
-| [Launching, planning, mounts and inputs](launch/README.md) | 82 |
-| [Reads, references and calls](calls/README.md) | 81 |
-| [Sheets, reuse and deliveries](samples/README.md) | 56 |
-| [`stream`, and what tasks use](commands/README.md) | 70 |
-| [Python jobs](python/README.md) | 109 |
-| [Memory and other resources](memory/README.md) | 13 |
-| [Access and other accounts](access/README.md) | 22 |
+| [Open](open/README.md) | 28 |
+| [The state folder and the output](storage/README.md) | 109 |
+| [Hosts, waves and failures](control/README.md) | 106 |
+| [Launching, planning, mounts and inputs](launch/README.md) | 84 |
+| [Reads, references and calls](calls/README.md) | 104 |
+| [Sheets, reuse and deliveries](samples/README.md) | 67 |
+| [`stream`, and what tasks use](commands/README.md) | 82 |
+| [Python jobs](python/README.md) | 132 |
+| [Memory and other resources](memory/README.md) | 14 |
+| [Access and other accounts](access/README.md) | 28 |
 | [The tests themselves](tests/README.md) | 3 |
 
 ## What the first fixes cost

@@ -1,6 +1,6 @@
 # A resume missed a constant from `__main__`, a docstring or an annotation
 
-**Showed.** A helper had `from __main__ import SCALE`, or code read a class's `__doc__`. After an edit, a resume mixed both versions.
+**Showed.** A module had `from __main__ import SCALE`, or code read a class's `__doc__`. After an edit, a resume mixed both versions.
 
 **Found by.** An independent test.
 

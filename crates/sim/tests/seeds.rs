@@ -17,7 +17,8 @@ fn simulate(arguments: &str) -> String {
 fn simulate_costly_storm(seeds: usize, first: u64) {
     let mut simulator = Command::new(env!("CARGO_BIN_EXE_logstep-sim"));
     simulator.args(["seeds", &seeds.to_string(), "--first", &first.to_string()]);
-    let printed = String::from_utf8(simulator.output().expect("it has been built").stdout).unwrap();
+    let run = simulator.output().expect("it has been built");
+    let printed = String::from_utf8_lossy(&run.stdout);
     let is_costly = |line: &&str| {
         line.contains(": waste: storage has received")
             || line.contains(": stall: the job has not ended in 3 times")

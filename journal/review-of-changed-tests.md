@@ -86,3 +86,15 @@ It compiled nothing and ran no suite, so the restored tests were read and not ru
 | The planted bug `overwritten-while-staged` | It follows the code | As strict. It was not planted again |
 | `bench/spliced`, `.config/nextest.toml`, `record-release.sh`, and tables of cases | More kinds, slots and rows | As strict. No truth, limit or seed has changed, and no retry is added |
 | Unit tests, `mpirun`, `calls::qc`, the simulator and the model checker | New fields, columns, helpers and format numbers | As strict. No rule or excuse has changed |
+| `seeds::nor_does_a_silent_loss_a_second` and `so_it_does_in_a_job_that_has_only_the_team_of_all` | Since 0933018a they run 15 and 40 seeds, not 1 and 2. Two in five may exceed a limit of `cost.rs` | **Weaker, and open,** though the old ones did pass by luck. They were not wrong: they met [a real bug](bugs/open/losses-cost-more-than-their-share.md). A seed over a limit may now be over it by any amount. A slow one is cut off with its output unchecked, so 6 of 15 could hang for good. Either test excuses both limits, though each storm breaks only one. Only waste has an expected failure. To restore them, excuse one limit each, run such seeds to their end under a second bound, and add an expected failure for the slow storm |
+| `foreign::a_copy_that_lacks_a_variant_makes_no_sure_heterozygote_of_a_homozygote` | It was an expected failure, which forbade a passing `0/1`. Since 681b5add it must pass, and asks for a `GQ` under 20 | **Weaker, and open.** It newly checks that the site passes and that the others are sure, but it checks no genotype. The homozygote [is still written `0/1`](bugs/calls/copy-makes-a-homozygote-heterozygous.md) in a passing record, with a `GQ` of 7, and the README no longer lists that. To restore it, keep the old assertion as an expected failure, with its known issue |
+| Two tables of `failed_writes`, `caller-versions.tsv`, and how a storm's report is read | Three more scripts, a row for version 9, and a lossy decoding | As strict, or stricter |
+
+The last three rows are of the commits from c3423fcc to 698d06d3. For the storms, the review ran the simulator from before and after the changes to the node's clocks, and got the author's counts:
+
+| Storm | Seeds | Fail before | Fail after | The old test's seeds |
+| --- | --- | --- | --- | --- |
+| 430000000000 | 60 | 14 | 13 | Passed before, and fails after. Every failure is of time |
+| 450000000000 | 200 | 41, at up to 2.74 times the bytes | 53, at up to 2.97 times | Both passed before, and fail after. Every failure is of bytes |
+
+The rise from 41 to 53 neither shows a regression nor rules one out. The new tests would miss a rise to two in five more often than not. And at today's rates, about one change of the engine in twenty will still fail one of them by chance.

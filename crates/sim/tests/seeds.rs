@@ -13,17 +13,13 @@ fn simulate(arguments: &str) -> String {
 /// For a storm in which about one seed in five costs more than `cost.rs` allows. Any change of the engine gives each
 /// seed another course, and so decides which. See `journal/bugs/open/losses-cost-more-than-their-share.md`.
 ///
-/// No seed may break any other promise, and at most two in five may exceed those limits.
-fn simulate_costly_storm(seeds: usize, first: u64) {
+/// No seed may break any other promise, and at most two in five may have that one `excess`.
+fn simulate_costly_storm(seeds: usize, first: u64, excess: &str) {
     let mut simulator = Command::new(env!("CARGO_BIN_EXE_logstep-sim"));
     simulator.args(["seeds", &seeds.to_string(), "--first", &first.to_string()]);
     let run = simulator.output().expect("it has been built");
     let printed = String::from_utf8_lossy(&run.stdout);
-    let is_costly = |line: &&str| {
-        line.contains(": waste: storage has received")
-            || line.contains(": stall: the job has not ended in 3 times")
-    };
-    let costly = printed.lines().filter(is_costly).count();
+    let costly = printed.lines().filter(|line| line.contains(excess)).count();
     let tally = format!("{} passed, {costly} failed", seeds - costly);
     assert!(printed.lines().any(|line| line == tally), "{printed}");
     assert!(5 * costly <= 2 * seeds && printed.contains("faults in streams"), "{printed}");
@@ -143,7 +139,13 @@ fn a_kill_a_second_neither_stalls_a_campaign_nor_doubles_what_it_stores() {
 
 #[test]
 fn nor_does_a_silent_loss_a_second() {
-    simulate_costly_storm(15, 430000000000);
+    simulate_costly_storm(15, 430000000000, "stall: the job has not ended in 3 times");
+}
+
+#[test]
+#[should_panic(expected = "stall: the job has not ended in 3 times")]
+fn and_no_seed_of_that_storm_takes_three_times_as_long() {
+    simulate("seeds 15 --first 430000000000");
 }
 
 #[test]
@@ -159,7 +161,7 @@ fn one_long_call_outlasts_the_loss_of_bystanders() {
 
 #[test]
 fn so_it_does_in_a_job_that_has_only_the_team_of_all() {
-    simulate_costly_storm(40, 450000000000);
+    simulate_costly_storm(40, 450000000000, "waste: storage has received");
     assert!(simulate("seeds 2 --first 470000000000").contains("faults in streams"));
 }
 

@@ -33,5 +33,6 @@ The last three points have none, since they depend on rates and races that a loa
 | Bystanders of the team of all (450000000000) | Twice its bytes | 200 | 41 | 53 |
 | Bystanders of one long call (420000000000) | The same | 174 | 4 | 6 |
 
-The first two tests now run 15 and 40 seeds from the same first one, with the same limits. They fail if more than two in five exceed a limit, or if any breaks another promise. `and_no_seed_of_that_storm_doubles_what_is_stored` is expected to fail. Once this bug is mended, both should again allow none.
+The first two tests now run 15 and 40 seeds from the same first one, with the same limits. They fail if more than two in five exceed that storm's one limit, or if any breaks another promise. The two tests `and_no_seed_of_that_storm_…` are expected to fail.
+[An independent review](../../review-of-changed-tests.md) finds that weaker: an excused seed may exceed its limit by any amount, and its output is not checked. It should be run to its end under a second limit. Once this bug is mended, both should again allow none.
 The rise from 41 to 53 may be chance, and was not traced. The third test still has its two seeds.

@@ -19,3 +19,5 @@ An independent test found these, which break [the rule on ordinary people](../..
 ## Short duplications that lie a little way off
 
 **Shows.** In one person with about 300 structural variants, 11 true SNPs that d638dbd3 passes fail `PossibleCopy`. They are in short duplications that lie about 2 kb off, or hold a deletion. It has not been looked into, and has no test.
+
+**Also open.** Where others' copies clear a site, a homozygote with a spliced copy is unsure, but is still written `0/1`. `foreign::a_copy_that_lacks_a_variant_makes_no_heterozygote_of_a_homozygote` is expected to fail.

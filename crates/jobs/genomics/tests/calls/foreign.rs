@@ -566,3 +566,17 @@ fn a_copy_that_lacks_a_variant_makes_no_sure_heterozygote_of_a_homozygote() {
     let is_sure = |sample| value(record, sample, "GQ").parse::<u8>().unwrap() >= 20;
     assert_eq!([0, 1, 2].map(is_sure), [false, true, true], "{record:?}");
 }
+
+/// An open bug: see `journal/bugs/open/repeated-sequence-loses-true-calls.md`.
+#[test]
+#[should_panic(expected = "a homozygote passes as 0/1")]
+fn a_copy_that_lacks_a_variant_makes_no_heterozygote_of_a_homozygote() {
+    let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), Rng::with_seed(14));
+    let exons = [5000..5150, 9000..10_800].map(|exon| differing(&cohort, exon));
+    let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)].concat();
+    for (sample, own) in [("a", &[cohort.snp(9700)][..]), ("b", &[]), ("c", &[])] {
+        cohort.shear(sample, &cohort.chromosome(0..20_000, own), 30);
+        cohort.shear(sample, &copy, 15);
+    }
+    assert!(!cohort.passing().contains(&(9700, "0/1".to_owned())), "a homozygote passes as 0/1");
+}
